@@ -8,6 +8,8 @@
 
 **Fix.** `heal` gives a local run its secrets again. Where they are unknown, the unredacted logs are deleted. An independent reviewer then showed that one edited local option dropped all of them, and with them the passwords in the commands. Now only the changed option is dropped.
 
-**Still open.** `heal` knows only the present value of a secret. If that was changed, or the command that held it was edited or lost, the former value stays in the logs. Detecting this needs a stored digest of the secret, which would help to guess it.
+`heal` knows only the present value of a secret, so a former one stayed in the logs. After an edit of the start command, nothing at all was redacted, because the plugin no longer named the logs. Before a node's first command, the agent now stores the logs' names and a salted 24-bit digest of each secret. If a digest matches no known secret, it deletes the logs.
 
-**Test.** `SecretsTest.cleanUpLeavesNoSecretInTheLogs` and `cleanUpRedactsACommandsPasswordAfterAnotherOptionHasChanged`. `cleanUpLeavesNoFormerValueOfASecretInTheLogs` is expected to fail.
+**Cost.** A digest helps to guess its secret. So only the agent's user can read the file, and it is deleted once the run has no process left.
+
+**Test.** `SecretsTest`: `cleanUpLeavesNoSecretInTheLogs`, `cleanUpRedactsACommandsPasswordAfterAnotherOptionHasChanged`, `cleanUpLeavesNoFormerValueOfASecretInTheLogs` and `cleanUpLeavesNoSecretInTheLogsAfterTheStartCommandHasChanged`.

@@ -6,8 +6,10 @@
 
 **Cause.** The failed write of the record was never repeated. The restarted agent took the node as held by a fault that had ended.
 
-**Fix.** The agent reserves 16 KiB for each record's next write, and repeats a write that still fails. At its start it releases processes from faults that its undo log has as ended. One gap remains: if a copy-on-write file system is full from a node's restart until its agent dies, the new server is in no record. The node is then reported as stopped.
+**Fix.** The agent reserves 16 KiB for each record's next write, and repeats a write that still fails. At its start it releases processes from faults that its undo log has as ended.
 
 **Test.** `AgentServiceTest.pauseHasAnEffectAfterAHealWhoseRecordWasNotWritten` and `AgentRecoveryTest.nodeThatIsRestartedOnAFullDiskIsAdopted`.
 
-**Open.** `AgentServiceTest.nodeThatIsRestartedWithoutARecordDoesNotOutliveTheRun` shows that gap on an in-memory host, and is expected to fail. It was not reproduced on a real file system.
+**A server in no record.** If a copy-on-write file system was full from a node's restart until its agent died, the new server outlived the run. A restarted agent now finds such a node by the command line of its exit watcher, kills it, and journals the stop: `AgentRecoveryTest.restartedAgentKillsAServerThatIsInNoRecord` and `AgentServiceTest.nodeThatIsRestartedWithoutARecordDoesNotOutliveTheRun`.
+
+**Open.** A service has no exit watcher, so it is not found. `AgentRecoveryTest.serviceThatIsInNoRecordDoesNotOutliveTheRun` is expected to fail.

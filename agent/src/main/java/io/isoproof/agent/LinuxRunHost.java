@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -81,6 +82,16 @@ final class LinuxRunHost implements RunHost {
   @Override
   public List<ProcessRecord> readProcessRecords() throws IOException {
     return processes.readRecords();
+  }
+
+  @Override
+  public Set<String> killUnrecordedProcesses() throws IOException {
+    return processes.killUnrecordedProcesses();
+  }
+
+  @Override
+  public void abortInitializations() throws IOException {
+    processes.abortInitializations();
   }
 
   @Override
@@ -149,6 +160,7 @@ final class LinuxRunHost implements RunHost {
     if (hasLeftovers) {
       createEndedRun().writeFile();
     } else {
+      processes.deleteSecretDigests();
       createEndedRun().deleteFile();
     }
   }

@@ -2,6 +2,7 @@ package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.PortReservation;
 import io.isoproof.agent.protocol.AgentProtocols;
@@ -79,7 +80,7 @@ class FleetRunTest {
         .toList();
   }
 
-  private void startAgent(int number, String roles) throws IOException {
+  private void startAgent(int number, String roles, String... options) throws IOException {
     ProcessBuilder builder =
         IsoproofProcess.createBuilder(
             "agent",
@@ -89,6 +90,7 @@ class FleetRunTest {
             "--name=agent" + number,
             "--first-port=" + (firstPort + number * PORTS_PER_AGENT),
             "--roles=" + roles);
+    builder.command(Commands.concatenate(builder.command(), List.of(options)));
     builder.environment().put("ISOPROOF_JAVA_OPTIONS", "-Xmx256m -XX:TieredStopAtLevel=1");
     TestRun.startMarkedProcess(resolveAgent(number), builder);
   }
@@ -434,6 +436,37 @@ class FleetRunTest {
           .hasSize(3);
       assertThat(second.runCommand("heal").exitCode()).isZero();
       assertThat(TestRun.listMarkedProcesses(resolveAgent(4))).hasSize(1);
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void healRedactsWhatANodeHasLoggedSinceTheRunEnded() throws Exception {
+    var pluginJars = ReferenceWrapperPlugin.installPlugin(directory, PasswordPlugin.class);
+    Files.writeString(directory.resolve("password.txt"), PasswordPlugin.PASSWORD);
+    Path configuration =
+        Files.writeString(directory.resolve("agent.yaml"), "plugin-jars: " + pluginJars);
+    killAgents();
+    for (int number = 1; number <= 4; number++) {
+      startAgent(
+          number,
+          number == 4 ? "node" : "recorder,checker,worker",
+          "--configuration=" + configuration);
+    }
+    String database =
+        "--set=database={plugin: %s, plugin-jars: %s, nodes: 1, leave-running: true, options: {password: {file: password.txt}}}"
+            .formatted(PasswordPlugin.NAME, pluginJars);
+    try (TestRun run = startRun("run", database, "--duration=10s")) {
+      run.awaitExit(0);
+      Path log =
+          resolveAgent(4)
+              .resolve(new RunFiles(run.getDirectory()).readManifest().runId(), "logs", "n1.log");
+      Files.writeString(
+          log, "closing " + PasswordPlugin.PASSWORD + "\n", StandardOpenOption.APPEND);
+
+      assertThat(run.runCommand("heal").exitCode()).isZero();
+
+      assertThat(log).content().contains("closing [redacted]");
     }
   }
 

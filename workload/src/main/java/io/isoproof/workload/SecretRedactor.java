@@ -44,17 +44,8 @@ public final class SecretRedactor {
     this(plugin, cluster.options());
   }
 
-  /** Redacts the secret options, and each password inside the value of any option. */
   public SecretRedactor(DatabasePlugin plugin, Map<String, String> options) {
-    this(
-        Stream.concat(
-                plugin.getOptions().stream()
-                    .filter(option -> option.scope() == PluginOption.Scope.SECRET)
-                    .map(option -> options.getOrDefault(option.name(), "")),
-                options.values().stream()
-                    .flatMap(value -> EmbeddedSecret.findSecrets(value).stream())
-                    .map(EmbeddedSecret::value))
-            .toList());
+    this(listSecrets(plugin, options));
   }
 
   public SecretRedactor(Collection<String> secrets) {
@@ -66,6 +57,19 @@ public final class SecretRedactor {
             .sorted(Comparator.comparingInt(String::length).reversed())
             .map(SecretRedactor::compilePattern)
             .toList();
+  }
+
+  /** Returns the secret options, and each password inside the value of any option. */
+  public static List<String> listSecrets(DatabasePlugin plugin, Map<String, String> options) {
+    return Stream.concat(
+            plugin.getOptions().stream()
+                .filter(option -> option.scope() == PluginOption.Scope.SECRET)
+                .map(option -> options.getOrDefault(option.name(), "")),
+            options.values().stream()
+                .flatMap(value -> EmbeddedSecret.findSecrets(value).stream())
+                .map(EmbeddedSecret::value))
+        .filter(secret -> !secret.isBlank())
+        .toList();
   }
 
   private static Pattern compilePattern(String secret) {

@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,6 +32,10 @@ public final class Commands {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   public static final Duration DATABASE_COMMAND_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Runs its arguments only once it has read a line, and so never if the agent dies before. */
+  private static final List<String> BARRIER_PREFIX =
+      List.of("sh", "-c", "read -r line && exec \"$@\"", "isoproof");
 
   private Commands() {}
 
@@ -106,14 +112,28 @@ public final class Commands {
   }
 
   /** Runs a database's command with its output in {@code logFile}, which a daemon may inherit. */
-  public static void runWithLog(List<String> command, Path directory, Path logFile)
-      throws IOException {
-    runWithLog(command, directory, logFile, DATABASE_COMMAND_TIMEOUT);
-  }
-
   public static void runWithLog(
       List<String> command, Path directory, Path logFile, Duration timeout) throws IOException {
     awaitCommand(startWithLog(command, directory, logFile), logFile, timeout);
+  }
+
+  /**
+   * As {@link #runWithLog}. {@code onCreated} receives the returned tree before the command runs.
+   */
+  public static ProcessTree runAsTree(
+      List<String> command, Path directory, Path logFile, Consumer<ProcessTree> onCreated)
+      throws IOException {
+    String marker = UUID.randomUUID().toString();
+    List<String> prefix = concatenate(BARRIER_PREFIX, ProcessTree.createMarkerPrefix(marker));
+    Process process = startWithLog(concatenate(prefix, command), directory, logFile);
+    ProcessTree tree;
+    try (OutputStream input = process.getOutputStream()) {
+      tree = ProcessTree.identify(process.pid(), marker);
+      onCreated.accept(tree);
+      input.write('\n');
+    }
+    awaitCommand(process, logFile, DATABASE_COMMAND_TIMEOUT);
+    return tree;
   }
 
   /** The first step of {@link #runWithLog}. */

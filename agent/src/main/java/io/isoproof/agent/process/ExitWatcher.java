@@ -1,14 +1,21 @@
 package io.isoproof.agent.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.Polling;
+import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The parent of a node's main process: a shell that writes the exit code to a file. Only a parent
@@ -43,6 +50,30 @@ record ExitWatcher(ProcessTree process, String codeFile) {
     builder.environment().put(COMMAND_VARIABLE, Commands.quoteArguments(command));
     builder.command(
         "setsid", "bash", "--norc", "-pc", RENAME_SCRIPT, "isoproof", SCRIPT, codeFile.toString());
+  }
+
+  /** Returns the trees under the live watchers of {@code codeDirectory}, by working directory. */
+  static Map<Path, ProcessTree> findWatchedTrees(Path codeDirectory) {
+    Pattern lastArgument =
+        Pattern.compile("\0" + Pattern.quote(codeDirectory + "/") + "([\\w-]+)\0$");
+    Map<Path, ProcessTree> trees = new HashMap<>();
+    for (ProcessEntry root : ProcessEntry.readAll()) {
+      if (root.sessionId() == root.pid()) {
+        Path parent = Path.of("/proc/" + root.parentPid());
+        try {
+          String commandLine = new String(Files.readAllBytes(parent.resolve("cmdline")), UTF_8);
+          Matcher marker = lastArgument.matcher(commandLine);
+          if (commandLine.contains(SCRIPT) && marker.find()) {
+            trees.put(
+                Files.readSymbolicLink(parent.resolve("cwd")),
+                ProcessTree.identify(root.pid(), marker.group(1)));
+          }
+        } catch (IOException _) {
+          // The process has exited, or belongs to another user.
+        }
+      }
+    }
+    return trees;
   }
 
   /** Returns the code of the exited node, or empty if the watcher died or could not write it. */

@@ -11,10 +11,14 @@ import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,8 +32,10 @@ public final class LinuxProcesses {
   private final Path stateDirectory;
   private final Network network;
   private final ClockOffsets clockOffsets;
+  private final PendingRedactions pendingRedactions;
   private final NodeLogFiles logFiles;
   private final LogFollower logFollower;
+  private final PreparationCommands preparations;
   private final LaunchPlanner planner;
   private final UsageSampler usageSampler = new UsageSampler();
 
@@ -39,15 +45,20 @@ public final class LinuxProcesses {
     runDirectory = configuration.resolveRunDirectory(settings.getPublicAssignment().runId());
     stateDirectory = runDirectory.resolveAgentState(configuration.name());
     clockOffsets = new ClockOffsets(stateDirectory.resolve("clocks"));
-    logFiles = new NodeLogFiles(runDirectory, settings);
+    pendingRedactions =
+        new PendingRedactions(
+            stateDirectory.resolve("pending-redactions"), settings.getPublicAssignment().runId());
+    logFiles = new NodeLogFiles(runDirectory, settings, pendingRedactions);
     logFollower =
         new LogFollower(
             logFiles,
             stateDirectory.resolve("log-cursors"),
             settings.getPublicAssignment().logPatterns(),
             settings::getCrashLogPatterns);
+    preparations = new PreparationCommands(runDirectory, stateDirectory.resolve("preparations"));
     NodePlanner nodePlanner =
-        new NodePlanner(configuration, settings, network, clockOffsets, logFollower);
+        new NodePlanner(
+            configuration, settings, network, clockOffsets, logFollower, logFiles, preparations);
     planner = new LaunchPlanner(configuration, settings, network, nodePlanner);
   }
 
@@ -61,6 +72,35 @@ public final class LinuxProcesses {
       }
     }
     return readRecordFiles(stateDirectory, ProcessRecord.class);
+  }
+
+  /**
+   * Kills what earlier agent incarnations started without a record, and returns the names of the
+   * nodes among it.
+   */
+  public Set<String> killUnrecordedProcesses() throws IOException {
+    preparations.killEarlierCommands();
+    Path codeDirectory = stateDirectory.resolve(RECORD_DIRECTORY, "exit-codes");
+    if (!Files.exists(codeDirectory)) {
+      return Set.of();
+    }
+    List<String> recordedMarkers =
+        readRecordFiles(stateDirectory, LinuxProcess.StoredIncarnation.class).stream()
+            .map(stored -> stored.incarnation().tree().marker())
+            .toList();
+    Set<String> names = new HashSet<>();
+    for (var watched : ExitWatcher.findWatchedTrees(codeDirectory).entrySet()) {
+      if (!recordedMarkers.contains(watched.getValue().marker())) {
+        LOGGER.warn("Killing the node in {}, which is in no record", watched.getKey());
+        watched.getValue().kill();
+        names.add(String.valueOf(watched.getKey().getFileName()));
+      }
+    }
+    return names;
+  }
+
+  public void abortInitializations() throws IOException {
+    preparations.abortCommands();
   }
 
   /**
@@ -116,10 +156,16 @@ public final class LinuxProcesses {
   /** Copies each node's log files to the log directory, then optionally deletes its data. */
   public void archiveNodes(List<String> names, boolean deleteData) {
     logFollower.closeFiles();
-    for (String name : names) {
+    Set<String> allNames = new LinkedHashSet<>(names);
+    try {
+      allNames.addAll(pendingRedactions.listNodes()); // A failed first start has only logs.
+    } catch (IOException e) {
+      LOGGER.warn("Cannot list the nodes with secrets: {}", e.toString());
+    }
+    for (String name : allNames) {
       try {
         logFiles.copyLogFiles(name);
-        if (deleteData) {
+        if (deleteData && names.contains(name)) {
           DurableFiles.deleteRecursively(runDirectory.resolveNode(name));
         }
       } catch (IOException e) {
@@ -131,5 +177,10 @@ public final class LinuxProcesses {
     } catch (IOException e) {
       LOGGER.warn("Cannot delete the shared memory of libfaketime: {}", e.toString());
     }
+  }
+
+  /** Call it after {@link #archiveNodes}, once no node can write to its logs. */
+  public void deleteSecretDigests() throws IOException {
+    pendingRedactions.deleteEntries();
   }
 }

@@ -17,9 +17,40 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The nodes' output, and the log files that their plugin names. Thread-safe. */
-record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implements LogSource {
+record NodeLogFiles(
+    RunDirectory runDirectory, PluginSettings settings, PendingRedactions pendingRedactions)
+    implements LogSource {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeLogFiles.class);
+
+  /** Stores what a later agent needs to clean the logs. Call it before any command of the node. */
+  void recordSecrets(String name) {
+    List<String> secrets = settings.listSecrets();
+    if (secrets.isEmpty()) {
+      return;
+    }
+    Path directory = runDirectory.resolveNode(name);
+    try {
+      pendingRedactions.addSecrets(
+          name,
+          secrets,
+          listKnownLogFiles(name, _ -> {}).stream()
+              .map(Path::normalize)
+              .filter(file -> file.startsWith(directory))
+              .map(file -> directory.relativize(file).toString())
+              .toList());
+    } catch (IOException e) {
+      LOGGER.warn(
+          "Cannot record the secrets' digests for {}: {}",
+          name,
+          e.toString()); // Healing must go on.
+    }
+  }
+
   @Override
   public Path resolveOutput(String name) {
     return runDirectory.resolveLog(name);
@@ -43,6 +74,21 @@ record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implemen
         .toList();
   }
 
+  /** Includes the files of earlier starts, because the options that named them may have changed. */
+  private List<Path> listKnownLogFiles(String name, Consumer<IOException> onPluginFailure)
+      throws IOException {
+    Set<Path> files = new LinkedHashSet<>();
+    try {
+      files.addAll(askLogFiles(name));
+    } catch (IOException e) {
+      onPluginFailure.accept(e);
+    }
+    pendingRedactions
+        .listLogFiles(name)
+        .forEach(file -> files.add(runDirectory.resolveNode(name).resolve(file)));
+    return List.copyOf(files);
+  }
+
   @Override
   public String redactSecrets(String text) {
     return settings.createRedactor().redactSecrets(text);
@@ -56,17 +102,23 @@ record NodeLogFiles(RunDirectory runDirectory, PluginSettings settings) implemen
    * @throws IOException after all files were tried, if one failed
    */
   void copyLogFiles(String name) throws IOException {
-    if (settings.isAwaitingSecrets()) {
+    if (settings.isAwaitingSecrets()
+        || pendingRedactions.hasOtherSecrets(name, settings.listSecrets())) {
       deleteLogs(name);
       throw new IOException("the logs were deleted, because the secrets to redact are unknown");
     }
-    storeLogs(runDirectory, name, listLogFiles(name), settings.createRedactor());
+    List<IOException> failures = new ArrayList<>();
+    storeLogs(
+        runDirectory, name, listKnownLogFiles(name, failures::add), settings.createRedactor());
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
   }
 
   /** Earlier copies were redacted when they were made. */
   private void deleteLogs(String name) throws IOException {
     Files.deleteIfExists(resolveOutput(name));
-    for (Path logFile : askLogFiles(name)) {
+    for (Path logFile : listKnownLogFiles(name, _ -> {})) {
       for (Path file : LogPaths.listAllFiles(logFile)) {
         if (file.normalize().startsWith(runDirectory.resolveNode(name))) {
           Files.deleteIfExists(file);

@@ -34,19 +34,25 @@ final class NodePlanner {
   private final Network network;
   private final ClockOffsets clockOffsets;
   private final LogFollower logFollower;
+  private final NodeLogFiles logFiles;
+  private final PreparationCommands preparations;
 
   NodePlanner(
       AgentConfiguration configuration,
       PluginSettings settings,
       Network network,
       ClockOffsets clockOffsets,
-      LogFollower logFollower) {
+      LogFollower logFollower,
+      NodeLogFiles logFiles,
+      PreparationCommands preparations) {
     this.configuration = configuration;
     this.settings = settings;
     this.runDirectory = configuration.resolveRunDirectory(settings.getPublicAssignment().runId());
     this.network = network;
     this.clockOffsets = clockOffsets;
     this.logFollower = logFollower;
+    this.logFiles = logFiles;
+    this.preparations = preparations;
   }
 
   /** Prepares the node's directory, initializing it if {@code firstStart}, and returns the plan. */
@@ -55,6 +61,7 @@ final class NodePlanner {
     NodeLauncher launcher = settings.createLauncher(name);
     Path directory = runDirectory.resolveNode(name);
     List<String> prefix = createCommandPrefix(node, launcher);
+    logFiles.recordSecrets(name);
     logFollower.prepareStart(name, firstStart);
     if (firstStart) {
       DurableFiles.deleteRecursively(directory); // Left by an initialization that was interrupted.
@@ -62,7 +69,7 @@ final class NodePlanner {
       for (List<String> command :
           launcher.getInitializationCommands(toClusterNode(node), directory)) {
         assignOwner(directory, launcher);
-        runInNodeDirectory(name, Commands.concatenate(prefix, command));
+        preparations.runCommand(name, Commands.concatenate(prefix, command));
       }
     }
     Files.createDirectories(directory);
@@ -78,12 +85,12 @@ final class NodePlanner {
     } else if (firstStart) {
       if (isPortInUse(node)) {
         // The service may have run since its installation, or since an earlier run.
-        runInNodeDirectory(name, Commands.concatenate(prefix, service.stopCommand()));
+        preparations.runCommand(name, Commands.concatenate(prefix, service.stopCommand()));
         Polling.waitUntil(settings.getStopTimeout(name), () -> !isPortInUse(node));
       }
       requireFreePort(node);
       if (!service.wipeCommand().isEmpty()) {
-        runInNodeDirectory(name, Commands.concatenate(prefix, service.wipeCommand()));
+        preparations.runCommand(name, Commands.concatenate(prefix, service.wipeCommand()));
       }
     }
     return new LaunchPlan(prependArguments(addClockPrefix(name, prefix), command), directory, null);
@@ -110,10 +117,6 @@ final class NodePlanner {
     } catch (IOException _) {
       return true;
     }
-  }
-
-  private void runInNodeDirectory(String name, List<String> command) throws IOException {
-    Commands.runWithLog(command, runDirectory.resolveNode(name), runDirectory.resolveLog(name));
   }
 
   private static NodeCommand prependArguments(List<String> prefix, NodeCommand command) {

@@ -156,9 +156,13 @@ public final class PluginSettings {
   }
 
   SecretRedactor createRedactor() {
+    return new SecretRedactor(listSecrets());
+  }
+
+  List<String> listSecrets() {
     Map<String, String> options = new HashMap<>(localOptions);
     options.putAll(secrets);
-    return new SecretRedactor(plugin, options);
+    return SecretRedactor.listSecrets(plugin, options);
   }
 
   /** Returns the cluster with the options of all scopes. */

@@ -37,8 +37,10 @@ final class ProcessSupervisor {
     this.runHost = runHost;
     this.lineConsumer = lineConsumer;
     this.onEvent = onEvent;
+    Set<String> killedNames = runHost.killUnrecordedProcesses();
     for (ProcessRecord recovered : runHost.readProcessRecords()) {
-      openProcess(recovered.request()).adoptProcess(recovered);
+      openProcess(recovered.request())
+          .adoptProcess(recovered, killedNames.contains(recovered.request().name()));
     }
   }
 
@@ -97,8 +99,13 @@ final class ProcessSupervisor {
             });
   }
 
-  /** Kills the start commands that are running. Failures are logged. */
+  /** Kills the initialization and start commands that are running. Failures are logged. */
   void abortStarts() {
+    try {
+      runHost.abortInitializations();
+    } catch (IOException e) {
+      LOGGER.error("Cannot abort an initialization: {}", e.getMessage());
+    }
     processes.forEach(
         (name, process) -> {
           try {

@@ -11,6 +11,7 @@ import io.isoproof.agent.protocol.RunAssignment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** The files, processes and network of one run on an {@link AgentHost}. */
@@ -30,6 +31,19 @@ public interface RunHost {
 
   /** Returns the last record that {@link ProcessControl#writeRecord} stored for each process. */
   List<ProcessRecord> readProcessRecords() throws IOException;
+
+  /**
+   * Kills the initialization commands of earlier agent incarnations, and the nodes whose record
+   * they could not write. Returns the names of those nodes.
+   */
+  default Set<String> killUnrecordedProcesses() throws IOException {
+    return Set.of();
+  }
+
+  /**
+   * Makes each {@link ProcessControl#launchProcess} that waits for an initialization command fail.
+   */
+  default void abortInitializations() throws IOException {}
 
   /**
    * Returns the control of process {@code name}, attached to the incarnation of its stored record.

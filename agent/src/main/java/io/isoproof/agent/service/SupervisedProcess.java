@@ -52,10 +52,16 @@ final class SupervisedProcess {
     lastLaunchMillis = clockMillis.getAsLong() - MIN_RESTART_INTERVAL.toMillis();
   }
 
-  /** Continues from the record of an earlier agent incarnation, and journals a node's end. */
-  synchronized void adoptProcess(ProcessRecord recovered) throws IOException {
+  /**
+   * Continues from the record of an earlier agent incarnation, and journals a node's end.
+   *
+   * @param wasKilled whether this agent has killed a later incarnation than the recorded one
+   */
+  synchronized void adoptProcess(ProcessRecord recovered, boolean wasKilled) throws IOException {
     current = recovered;
-    if (recovered.describesNode() && hasExited(recovered)) {
+    if (wasKilled) {
+      enterStoppedState("was killed by its agent, which could not write its record");
+    } else if (recovered.describesNode() && hasExited(recovered)) {
       adopting = true;
       if (control.hasDiedWithMachine()) {
         control.killProcess(() -> {});

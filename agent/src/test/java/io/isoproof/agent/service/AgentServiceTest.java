@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AgentServiceTest {
   /** A coordinator that never answers a report. */
@@ -345,9 +344,6 @@ class AgentServiceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a launch whose record cannot be written is not adopted",
-      withExceptions = AssertionError.class)
   void nodeThatIsRestartedWithoutARecordDoesNotOutliveTheRun() throws IOException {
     applyFault("crash");
     node.diskFull = true;

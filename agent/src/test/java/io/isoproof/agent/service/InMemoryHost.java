@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -163,6 +165,14 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
+    public Set<String> killUnrecordedProcesses() {
+      Set<String> names = new TreeSet<>(processes.keySet());
+      names.removeIf(name -> !processes.get(name).isUnrecorded());
+      names.forEach(name -> processes.get(name).alive = false);
+      return names;
+    }
+
+    @Override
     public ProcessControl openProcess(String name, Consumer<String> lineConsumer) {
       Control process = processes.computeIfAbsent(name, _ -> new Control());
       process.output = lineConsumer;
@@ -251,9 +261,13 @@ final class InMemoryHost implements AgentHost {
     private ProcessRecord storedRecord;
     private int storedLaunchCount;
 
-    /** A restarted agent finds a process only by the process ID in its stored record. */
+    private boolean isUnrecorded() {
+      return alive && launchCount > storedLaunchCount;
+    }
+
+    /** A restarted agent adopts a process only by the process ID in its stored record. */
     private void orphanUnrecordedLaunch() {
-      if (alive && launchCount > storedLaunchCount) {
+      if (isUnrecorded()) {
         orphanCount++;
         alive = false;
       }

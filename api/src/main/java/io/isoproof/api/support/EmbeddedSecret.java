@@ -13,11 +13,17 @@ import java.util.stream.Stream;
  * @param name the parameter that it is assigned to
  */
 public record EmbeddedSecret(String name, String value) {
+  /** ODBC's {@code Pwd}, but not the shell's variable, which is expanded or gets a directory. */
+  private static final String PWD_NAME =
+      "(?<![\\w$]|\\$\\{)(?:(?-i:Pwd)|pwd(?![\\\\\"' ]*+[=:][\\\\\"' ]*+[/.~$`]))";
+
   /** The end of a parameter's name. A name such as {@code password-file} does not match. */
   private static final String NAME_SUFFIX =
       "(?:password[0-9]?|passwd|passphrase|(?-i:_PASS)|[_-]pwd|(?<=[;&?])pwd|secret"
           + "|(?:secret|api|access|account)[_-]?key|(?<!(?:cluster|initial)[_-])token"
-          + "|sst[_-]auth|requirepass|masterauth)";
+          + "|sst[_-]auth|requirepass|masterauth|"
+          + PWD_NAME
+          + ")";
 
   /**
    * Excludes switches, and references to a value: {@code $NAME}, {@code $(command)}, {@code %s}.

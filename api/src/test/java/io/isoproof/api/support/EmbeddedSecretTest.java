@@ -18,6 +18,10 @@ class EmbeddedSecretTest {
         "VAULT_TOKEN=0nly-me",
         "DB_PASS=0nly-me",
         "Server=db;Pwd=0nly-me",
+        "Pwd=0nly-me",
+        "Server=db; Pwd=0nly-me",
+        "UID=tester; PWD=0nly-me",
+        "client --connect 'pwd=0nly-me'",
         "AccountKey=0nly-me",
         "trustStorePassword=0nly-me",
         "credentialType=AWS-IAM&secretKey=0nly-me",
@@ -47,6 +51,7 @@ class EmbeddedSecretTest {
         "etcd --initial-cluster-token test --listen-peer-urls http://host:2380",
         "redis-server --requirepass \"$ISOPROOF_PASSWORD\"",
         "PGPASSWORD=$(cat file) client redis://tester:${password}@db",
+        "PATH=$PWD:bin:${PWD:-tmp} OLDPWD=data PWD=\"$directory\" server",
         "printf 'password=%s' \"$1\"",
         "run --volume /etc/passwd:/etc/passwd --volume $PWD:/data"
       })

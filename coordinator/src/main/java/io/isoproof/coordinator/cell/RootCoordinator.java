@@ -52,7 +52,7 @@ public final class RootCoordinator {
     lastAnswerRunningMillis = loop.getRunningMillis();
   }
 
-  static Map<String, String> readSecrets(RunManifest manifest) {
+  public static Map<String, String> readSecrets(RunManifest manifest) {
     Map<String, String> secrets = new HashMap<>();
     manifest
         .localSettings()

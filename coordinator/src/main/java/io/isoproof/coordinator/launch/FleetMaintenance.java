@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.coordinator.cell.CellPlacementQuery;
 import io.isoproof.coordinator.cell.CellRelease;
+import io.isoproof.coordinator.cell.RootCoordinator;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.host.FleetEndpoint;
@@ -23,6 +24,7 @@ import io.isoproof.transport.Addresses;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -66,10 +68,21 @@ public final class FleetMaintenance implements AutoCloseable {
     if (!manifest.listCells().isEmpty()) {
       return new CellRelease(loop, fleet, files).releaseAgents();
     }
-    return new AgentRelease(loop, fleet, manifest)
+    return new AgentRelease(loop, fleet, manifest, readSecrets())
         .releaseAgents(
             files.readStatus().map(RunStatus::faults).orElse(List.of()),
             files.readOutcome().filter(RunOutcome::lacksSealedHistory).isPresent());
+  }
+
+  private Map<String, String> readSecrets() {
+    try {
+      return RootCoordinator.readSecrets(manifest);
+    } catch (ConfigurationException e) {
+      messageSink.accept(
+          "isoproof: warning: agents delete the node logs that they cannot redact: "
+              + e.getMessage());
+      return Map.of();
+    }
   }
 
   private void rejectActiveCoordinator() throws InterruptedException {

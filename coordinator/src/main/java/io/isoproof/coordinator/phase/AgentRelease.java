@@ -11,12 +11,23 @@ import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.RunDescription;
 import io.isoproof.run.state.RunManifest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** The last step of {@code isoproof heal} on a fleet. Owned by the event loop. */
-public record AgentRelease(EventLoop loop, Fleet fleet, RunManifest manifest) {
+/**
+ * The last step of {@code isoproof heal} on a fleet. Owned by the event loop.
+ *
+ * @param secrets the secret options, without which the agents delete the logs that need redaction
+ */
+public record AgentRelease(
+    EventLoop loop, Fleet fleet, RunManifest manifest, Map<String, String> secrets) {
+  public AgentRelease(EventLoop loop, Fleet fleet, RunManifest manifest) {
+    this(loop, fleet, manifest, Map.of());
+  }
+
   /**
    * Heals and stops the run on each agent that still serves it.
    *
@@ -47,10 +58,12 @@ public record AgentRelease(EventLoop loop, Fleet fleet, RunManifest manifest) {
             .toList();
     TestConfiguration.DatabaseSection database = manifest.configuration().database();
     if (placement != null && (!serving.isEmpty() || awaitsHeal || database.leaveRunning())) {
+      Map<String, String> options = new HashMap<>(database.options());
+      options.putAll(secrets);
       fleet.resumeEndedRun();
       fleet.openRun(
           new RunDescription(manifest.runId(), manifest.configuration(), placement)
-              .createAssignment(database.options()),
+              .createAssignment(options),
           0);
       loop.runUntil(
           () -> fleet.listConnectedAgents().stream().allMatch(AgentSession::isReady),

@@ -3,6 +3,7 @@ package io.isoproof.run.config;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.isoproof.agent.config.OptionDigests;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -13,6 +13,7 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.systemtests.ExtendedTest;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(EnvironmentExtension.class)
 class AgentRecoveryTest {
@@ -265,6 +267,100 @@ class AgentRecoveryTest {
       } finally {
         agent.killAgent();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void restartedAgentKillsAServerThatIsInNoRecord(Environment environment, @TempDir Path directory)
+      throws Exception {
+    verifyUnrecordedServerIsKilled(environment, directory, "foreground");
+  }
+
+  @ExtendedTest
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  @ExpectedToFail("A service has no exit watcher by which it can be found")
+  void serviceThatIsInNoRecordDoesNotOutliveTheRun(Environment environment, @TempDir Path directory)
+      throws Exception {
+    verifyUnrecordedServerIsKilled(environment, directory, "service");
+  }
+
+  private static void verifyUnrecordedServerIsKilled(
+      Environment environment, Path directory, String style) throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.startRun(RUN_ID, 1, Map.of("style", style));
+      agent.applyFault(1, new Fault.Crash(List.of("n1")));
+      // Every write of the record fails while its temporary file is a directory.
+      Path temporaryFile = agent.resolveRunFile("agents/n1/processes/n1.json.tmp");
+      Files.delete(temporaryFile);
+      Files.createDirectory(temporaryFile);
+      agent.healFault(1);
+      agent.awaitNode("n1");
+      List<ProcessEntry> tree = agent.listTree("n1");
+      agent.killAgent();
+      Files.delete(temporaryFile);
+      try {
+        agent.startAgent();
+        agent.rejoinRun(1);
+        String lastEvent = agent.getProcess("n1").events().getLast().description();
+        agent.call(new AgentRequest.EndRun(false, false));
+
+        assertThat(tree).noneMatch(ProcessEntry::isAlive);
+        assertThat(lastEvent).contains("was killed");
+      } finally {
+        ProcessTree.killProcesses(tree);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  @ExtendedTest
+  @ExpectedToFail("A restarted agent connects only after the start command has returned")
+  void restartedAgentServesItsRunDuringASlowStartCommand(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.startRun(RUN_ID, 2, Map.of("style", "service"));
+      agent.applyFault(1, new Fault.Crash(List.of("n1")));
+      agent.applyFault(2, new Fault.Pause(List.of("n2")));
+      Path hold = Files.createFile(agent.resolveRunFile("hold"));
+      try {
+        agent.sendWithoutWaiting(new AgentRequest.HealFault(1));
+        agent.awaitNode("n1");
+        agent.killAgent();
+
+        agent.startAgent();
+        agent.rejoinRun(1);
+
+        agent.awaitNode("n2");
+        assertThat(agent.call(new AgentRequest.GetStatus()).activeFaults())
+            .contains(new FaultStatus(1, FaultStatus.State.INTERRUPTED, "it restarted"));
+        agent.applyFault(3, new Fault.Pause(List.of("n2")));
+      } finally {
+        Files.delete(hold);
+      }
+      agent.healFault(1);
+      agent.awaitNode("n1");
+      assertThat(agent.getProcess("n1").pid()).isEqualTo(agent.queryNode("n1", "pid"));
+      assertThat(agent.getProcess("n2").state()).isEqualTo(ProcessStatus.State.PAUSED);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void runThatIsResumedWithoutItsSecretLeavesItInNoLog(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent =
+        AgentFixture.startWithWrapper(environment, directory, "trap : TERM; SERVER; echo SERVER")) {
+      agent.startRun(RUN_ID, 1, Map.of("password", "0nly-me"));
+      var publicRun = agent.call(new AgentRequest.Describe()).activeRun();
+      agent.call(new AgentRequest.EndRun(true, false));
+
+      agent.resumeRun(publicRun);
+      agent.call(new AgentRequest.EndRun(false, false));
+
+      assertThat(agent.resolveRunFile("logs/n1.log")).doesNotExist();
     }
   }
 }

@@ -16,8 +16,12 @@ import java.util.Optional;
 
 /** Launches {@link ProbeNode}s, as foreground programs or as services. */
 public final class ProbePlugin implements DatabasePlugin {
-  /** A service's start command returns only when the run's directory has no file {@code hold}. */
-  private static final String START_BARRIER = "while test -e ../../hold; do sleep 0.1; done";
+  /**
+   * A service's start command returns only when the run's directory has no file {@code hold}. So
+   * does an initialization command. Both fail if it has a file {@code fail}.
+   */
+  private static final String START_BARRIER =
+      "while test -e ../../hold; do sleep 0.1; done; test ! -e ../../fail";
 
   @Override
   public String getName() {
@@ -59,7 +63,11 @@ public final class ProbePlugin implements DatabasePlugin {
   private record Launcher(Cluster cluster) implements NodeLauncher {
     @Override
     public List<List<String>> getInitializationCommands(Node node, Path directory) {
-      return List.of(List.of("sh", "-c", "id -u >> initializations"));
+      return List.of(
+          List.of(
+              "sh",
+              "-c",
+              "id -u >> initializations; echo $$ > initialization-pid; " + START_BARRIER));
     }
 
     @Override

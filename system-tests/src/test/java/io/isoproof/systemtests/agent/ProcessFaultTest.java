@@ -5,10 +5,12 @@ import static io.isoproof.systemtests.agent.AgentFixture.RUN_ID;
 import static io.isoproof.systemtests.agent.AgentFixture.startCluster;
 import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
@@ -18,11 +20,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(EnvironmentExtension.class)
 class ProcessFaultTest {
@@ -180,6 +185,70 @@ class ProcessFaultTest {
       } finally {
         Files.delete(hold);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void endOfTheRunKillsAnInitializationCommandThatHangs(
+      Environment environment, @TempDir Path directory) throws Exception {
+    verifyInitializationIsKilled(
+        environment, directory, agent -> agent.call(new AgentRequest.EndRun(false, false)));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void restartedAgentKillsAnInitializationCommandThatHangs(
+      Environment environment, @TempDir Path directory) throws Exception {
+    verifyInitializationIsKilled(
+        environment,
+        directory,
+        agent -> {
+          agent.killAgent();
+          agent.startAgent();
+        });
+  }
+
+  private static void verifyInitializationIsKilled(
+      Environment environment, Path directory, ThrowingConsumer<AgentFixture> action)
+      throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.openRun(AgentFixture.RUN_ID, 1, Map.of());
+      Path hold = Files.createFile(agent.resolveRunFile("hold"));
+      try {
+        agent.sendWithoutWaiting(new AgentRequest.StartNode("n1"));
+        Path pidFile = agent.resolveRunFile("nodes/n1/initialization-pid");
+        AgentFixture.waitUntil("the command runs", () -> pidFile.toFile().length() > 0);
+        ProcessEntry command = findProcess(pidFile).orElseThrow();
+
+        action.accept(agent);
+
+        AgentFixture.waitUntil("the command is killed", () -> !command.isAlive());
+      } finally {
+        Files.delete(hold);
+      }
+    }
+  }
+
+  private static Optional<ProcessEntry> findProcess(Path pidFile) throws IOException {
+    return ProcessEntry.find(Long.parseLong(Files.readString(pidFile).strip()));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  @ExpectedToFail("The tree of a failed start command is not killed")
+  void failedStartCommandLeavesNoDaemon(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.openRun(AgentFixture.RUN_ID, 1, Map.of("style", "service"));
+      Files.createFile(agent.resolveRunFile("fail"));
+
+      assertThatThrownBy(() -> agent.call(new AgentRequest.StartNode("n1")))
+          .hasMessageContaining("exited with code 1");
+
+      Optional<ProcessEntry> daemon = findProcess(agent.resolveRunFile("nodes/n1/pid"));
+      ProcessTree.killProcesses(daemon.stream().toList());
+      assertThat(daemon).isEmpty();
     }
   }
 }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a client that crashes, hangs and prints its password, against a node that prints it too. */
 @Requires(Prerequisite.REDIS)
@@ -83,9 +82,6 @@ class SecretsTest {
 
   @ExtendedTest
   @Test
-  @ExpectedToFail(
-      value = "Only the secret's present value is known",
-      withExceptions = AssertionError.class)
   void cleanUpLeavesNoFormerValueOfASecretInTheLogs() throws Exception {
     List<Path> logs =
         cleanUpKilledRun(_ -> Files.writeString(directory.resolve("password.txt"), "rotated"));
@@ -93,6 +89,48 @@ class SecretsTest {
     assertThat(logs)
         .filteredOn(Files::exists)
         .allSatisfy(log -> assertThat(log).content().doesNotContain(marker));
+  }
+
+  @ExtendedTest
+  @Test
+  void cleanUpLeavesNoSecretInTheLogsAfterTheStartCommandHasChanged() throws Exception {
+    List<Path> logs =
+        cleanUpKilledRun(
+            testFile ->
+                Files.writeString(
+                    testFile, Files.readString(testFile).replace("0nly-me", "rotated")));
+
+    assertThat(logs)
+        .filteredOn(Files::exists)
+        .allSatisfy(log -> assertThat(log).content().doesNotContain(marker, "0nly-me"));
+  }
+
+  @Test
+  void failedInitializationLeavesNoSecretAndNoDigest() throws Exception {
+    Path testFile =
+        RedisRuns.writeTestFile(
+            directory,
+            IsoproofProcess.HOME.resolve(
+                "system-tests/src/test/resources/unreliable_redis_client.py"),
+            """
+        nodes: 1
+        options:
+          initialize-command: DB_PASSWORD=0nly-me; echo $DB_PASSWORD; exit 1
+          start-command: exec sleep 600
+        """);
+    Path runDirectory = directory.resolve("run");
+
+    var result =
+        IsoproofProcess.runCommand(directory, "run", testFile, "--directory", runDirectory);
+
+    assertThat(result.exitCode()).as("%s", result).isNotZero();
+    assertThat(runDirectory.resolve("logs/n1.log"))
+        .content()
+        .contains("[redacted]")
+        .doesNotContain("0nly-me");
+    try (Stream<Path> files = Files.walk(runDirectory)) {
+      assertThat(files).noneMatch(file -> file.endsWith("pending-redactions"));
+    }
   }
 
   /** Passes the test file to {@code change} before the clean-up, and returns the node's logs. */

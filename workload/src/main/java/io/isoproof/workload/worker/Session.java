@@ -231,6 +231,7 @@ final class Session {
     runningCall = null;
     Invocation invocation = call.invocation();
     lastContactedNode = call.transaction().getNode();
+    String transactionId = call.transaction().getDatabaseTransactionId();
     Completion completion =
         new Completion(
             invocation.number,
@@ -239,7 +240,7 @@ final class Session {
             Timing.ofEpochMicros(context.parameters.streamId(), call.startMicros(), endMicros),
             lastContactedNode.name(),
             error,
-            call.transaction().getDatabaseTransactionId());
+            transactionId == null ? null : context.redactor.redactSecrets(transactionId));
     call.recorder().accept(invocation, completion);
     if (outcome == Outcome.INDETERMINATE) {
       // The transaction may still commit, so later ones do not follow it in process order.

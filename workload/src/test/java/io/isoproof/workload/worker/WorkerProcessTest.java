@@ -171,6 +171,17 @@ class WorkerProcessTest {
   }
 
   @Test
+  void databaseTransactionIdHasNoSecret() throws Exception {
+    plugin.interceptor = transaction -> transaction.setDatabaseTransactionId("tester:s3cret/7");
+    startWorkload(2, 20);
+    exitProcess();
+
+    assertThat(writer.getCompletions())
+        .extracting(Completion::databaseTransactionId)
+        .containsOnly("tester:[redacted]/7");
+  }
+
+  @Test
   void interruptsAClientThatIgnoresItsTimeout() throws Exception {
     plugin.interceptor = _ -> new CountDownLatch(1).await();
     startWorkload(2, WORKER_COUNT);

@@ -1,4 +1,4 @@
-package io.isoproof.run.config;
+package io.isoproof.agent.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,20 +13,20 @@ import javax.crypto.spec.PBEKeySpec;
  * Shows whether an option has changed, without storing it. A command may contain a password, so a
  * digest is salted, slow to compute and short: one wrong guess in 16 million matches it.
  */
-final class OptionDigests {
+public final class OptionDigests {
   private static final int ITERATION_COUNT = 10_000;
   private static final int DIGEST_BITS = 24;
 
   private OptionDigests() {}
 
   /** Returns the digest of each value, by the option's name. */
-  static Map<String, String> computeDigests(Map<String, String> options, String salt) {
+  public static Map<String, String> computeDigests(Map<String, String> options, String salt) {
     Map<String, String> digests = new TreeMap<>();
     options.forEach((name, value) -> digests.put(name, computeDigest(value, name + salt)));
     return digests;
   }
 
-  private static String computeDigest(String value, String salt) {
+  public static String computeDigest(String value, String salt) {
     PBEKeySpec input =
         new PBEKeySpec(value.toCharArray(), salt.getBytes(UTF_8), ITERATION_COUNT, DIGEST_BITS);
     try {
