@@ -246,6 +246,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             .toList();
     require(
         database.hasHungCheck
+            || awaitsAgentToStart(database, dueMillis)
             || remainingNodes.stream()
                 .anyMatch(
                     node ->
@@ -262,6 +263,14 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                 .anyMatch(earlier -> mayAwaitHeal(earlier, dueMillis, decisionMillis)),
         "the cluster had recovered before %s",
         skip);
+  }
+
+  private boolean awaitsAgentToStart(SimulatedDatabase database, long dueMillis) {
+    return !truth.observer.getSamples(database).load().containsAny(0, dueMillis)
+        && truth
+            .streamNodes(database)
+            .map(node -> truth.observer.getSamples(node.machine()).agentAway())
+            .anyMatch(away -> away.containsAny(dueMillis - RunTruth.DETECTION_MILLIS, dueMillis));
   }
 
   /** Returns whether the harness must have found {@code machine} lost at {@code timeMillis}. */
