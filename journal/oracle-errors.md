@@ -29,3 +29,9 @@ pending until its result is journaled, and a node without a confirmation ends un
 | A reboot ends a node's hang | Any reboot of its machine | One that begins when the hang ends |
 | A broken node need not serve at the probe | Broken at any time | Broken at the probe |
 | A failed stop begins an interval in a cluster that never started | Any `stopped` interval of the node | Only the last, and only if the node was never up |
+| A skipped fault | Near any failure of the coordinator, full disk or fault of an agent | An agent of an earlier fault could not confirm its heal, or an absent one delays the cluster's start |
+| The windows after a pause of the plan's clock | Not compared | Compared on the plan's times. Under any failure, a window counts if one process committed throughout it |
+| A hung or returning agent delays a step | For its whole absence | Only a step that needs that agent, and the verdict only for its timeouts. The full time remains in a local run, on a coordinator's machine, and beside a long failure of another machine with the same role |
+| A short page of keys delays a sweep | Every cluster's | Only those of the same query |
+
+The first of these four exposed two needless skips. `RunSimulationTest` pins each seed for which the oracle was corrected, and the commit of each correction cites its rule.
