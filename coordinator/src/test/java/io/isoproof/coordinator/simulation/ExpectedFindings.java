@@ -282,7 +282,7 @@ record ExpectedFindings(RunTruth truth) {
                         truth.observer.workloadEndMillis - RunTruth.DETECTION_MILLIS,
                         truth.observer.workloadEndMillis));
     boolean isCutShort =
-        (canLag || isDiverged(node))
+        (canLag || isDiverged(node) || wasSeenToLag(node))
             && !truth.isBroken(node)
             && (truth.mayBeExempt(node) || isStuck(node) != NO);
     // The fault may have been stuck during the sweep, and have healed only after it.

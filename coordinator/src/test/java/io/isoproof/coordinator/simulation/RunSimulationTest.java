@@ -231,6 +231,12 @@ class RunSimulationTest {
     assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2_078_368})
+  void divergedReplicaThatIsLostAfterAnIncompleteReadIsLagging(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
   @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
