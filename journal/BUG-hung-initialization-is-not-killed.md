@@ -10,4 +10,4 @@
 
 **Test.** `ProcessFaultTest.endOfTheRunKillsAnInitializationCommandThatHangs` and `restartedAgentKillsAnInitializationCommandThatHangs`.
 
-**Open.** A service's start command that fails leaves its daemons running. `ProcessFaultTest.failedStartCommandLeavesNoDaemon` is expected to fail.
+**Related.** A service's start command that failed left its daemons running. Its tree is now killed too: `ProcessFaultTest.failedStartCommandLeavesNoDaemon`.

@@ -3,6 +3,7 @@ package io.isoproof.agent;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
@@ -14,6 +15,7 @@ import io.isoproof.agent.service.RunHost;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -37,6 +39,12 @@ record LinuxHost(Machine machine) implements AgentHost {
   @Override
   public void executeTask(Runnable task) {
     Thread.startVirtualThread(task);
+  }
+
+  @Override
+  public void awaitTask(Runnable task, Duration timeout) throws IOException {
+    Thread thread = Thread.startVirtualThread(task);
+    Polling.waitUntil(timeout, () -> !thread.isAlive());
   }
 
   @Override

@@ -85,6 +85,11 @@ final class LinuxRunHost implements RunHost {
   }
 
   @Override
+  public List<String> listInterruptedStarts() throws IOException {
+    return processes.listInterruptedStarts();
+  }
+
+  @Override
   public Set<String> killUnrecordedProcesses() throws IOException {
     return processes.killUnrecordedProcesses();
   }

@@ -2,6 +2,7 @@ package io.isoproof.agent.fault;
 
 import io.isoproof.agent.fault.FaultStatus.State;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +59,7 @@ public final class FaultStateMachine {
   private final Map<Long, OpenFault> openFaults = new LinkedHashMap<>();
   private final Map<Long, FaultStatus> resolvedFaults = new HashMap<>();
   private final Map<Long, Injection> injectionsByFaultId = new ConcurrentHashMap<>();
+  private final List<OpenFault> recoveredFaults = new ArrayList<>();
   private long currentEpoch;
   private long durableEpoch;
 
@@ -70,7 +72,7 @@ public final class FaultStateMachine {
   }
 
   /**
-   * Replays {@code log}, and undoes every fault that it leaves open.
+   * Replays {@code log}. Each fault that it leaves open is interrupted, and its lease has expired.
    *
    * @param clockMillis a monotonic clock
    */
@@ -79,8 +81,22 @@ public final class FaultStateMachine {
       throws IOException {
     FaultStateMachine machine = new FaultStateMachine(log, actuator, clockMillis, mapper);
     log.readEntries().forEach(machine::replayEntry);
-    machine.healAllFaults("its agent had exited");
+    machine.recoveredFaults.addAll(machine.listOpenFaults());
+    machine.recoveredFaults.forEach(
+        open -> open.status = new FaultStatus(open.faultId, State.INTERRUPTED, "it restarted"));
     return machine;
+  }
+
+  /** Undoes the faults that {@link #recover} found open. Other calls may run meanwhile. */
+  public void healRecoveredFaults() {
+    var _ =
+        mapper.mapConcurrently(
+            recoveredFaults.reversed(),
+            open -> undoFault(open, State.HEALED, "its agent had exited"));
+  }
+
+  public synchronized boolean isFaultOpen(long faultId) {
+    return openFaults.containsKey(faultId);
   }
 
   private synchronized void replayEntry(UndoLog.Entry entry) {

@@ -24,7 +24,10 @@ public record FaultStatus(
   public enum State {
     /** The effect is confirmed. */
     APPLIED,
-    /** The effect was confirmed, and another program has removed it. The fault awaits its heal. */
+    /**
+     * Another program has removed the effect, or the agent has restarted. The fault awaits its
+     * heal.
+     */
     INTERRUPTED,
     /** The effect could not be produced or confirmed, and nothing of the fault remains. */
     NO_EFFECT,

@@ -137,7 +137,7 @@ public final class Commands {
   }
 
   /** The first step of {@link #runWithLog}. */
-  public static Process startWithLog(List<String> command, Path directory, Path logFile)
+  private static Process startWithLog(List<String> command, Path directory, Path logFile)
       throws IOException {
     return new ProcessBuilder(concatenate(SUPERVISED_PREFIX, command))
         .directory(directory.toFile())
@@ -149,7 +149,7 @@ public final class Commands {
   /**
    * Closes the input of {@code process}, and fails unless it exits with 0 within {@code timeout}.
    */
-  public static void awaitCommand(Process process, Path logFile, Duration timeout)
+  private static void awaitCommand(Process process, Path logFile, Duration timeout)
       throws IOException {
     try {
       process.getOutputStream().close();

@@ -116,8 +116,7 @@ public record ProcessEntry(
     // Field 52 is the status of waitpid(2).
     int status =
         Integer.parseInt(line.substring(line.lastIndexOf(')') + 2).strip().split(" ", -1)[49]);
-    int signalNumber = status & 0x7f;
-    return OptionalInt.of(signalNumber == 0 ? status >> 8 : 128 + signalNumber);
+    return OptionalInt.of(ExitCodeReader.decodeWaitStatus(status));
   }
 
   public long readResidentBytes() {

@@ -148,7 +148,12 @@ record CleanStop(
     }
     serverExits =
         serverExits.withCodes(completeCodes(serverExits.exitCodes(), wrapped.servers(), reader));
-    if (serverExits.isRootSignalLate() && hasCleanServerExit(serverExits.exitCodes())) {
+    boolean hasOnlyDaemons =
+        !targets.isEmpty()
+            && wrapped.servers().isEmpty()
+            && targets.stream().noneMatch(target -> target.pid() == tree.pid());
+    if (serverExits.isRootSignalLate()
+        && (hasOnlyDaemons || hasCleanServerExit(serverExits.exitCodes()))) {
       excusedRootCodes.addAll(MISSING_SERVER_CODES);
       for (ProcessEntry sibling : wrapped.siblings()) {
         // The wrapper may have passed on this code.

@@ -166,16 +166,27 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
       stopCommand = command.stopCommand();
       incarnationStore.accept(createServiceIncarnation(tree, plan));
     } catch (IOException e) {
-      if (startAborted) { // A service manager continues the start without the killed command.
-        Commands.runWithLog(
-            command.stopCommand(), plan.workingDirectory(), logFile, getStopTimeout());
-      }
+      cleanUpFailedStart(command, plan);
       throw e;
     } finally {
       runningStart = null;
       Files.deleteIfExists(resolveStartFile());
     }
     planner.refreshSenders();
+  }
+
+  private void cleanUpFailedStart(NodeCommand.Service command, LaunchPlan plan) throws IOException {
+    try {
+      if (startAborted) { // A service manager continues the start without the killed command.
+        Commands.runWithLog(
+            command.stopCommand(), plan.workingDirectory(), logFile, getStopTimeout());
+      }
+    } finally {
+      ProcessTree startProcess = runningStart;
+      if (startProcess != null) {
+        startProcess.kill();
+      }
+    }
   }
 
   private static Incarnation createServiceIncarnation(ProcessTree tree, LaunchPlan plan) {
@@ -206,37 +217,43 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
     }
   }
 
-  /**
-   * Stores the record of a service whose agent died during its start command, or else kills what
-   * that command left.
-   */
-  void completeInterruptedStart() throws IOException {
+  @Override
+  public boolean hasInterruptedStart() {
+    return Files.exists(resolveStartFile());
+  }
+
+  @Override
+  public void completeInterruptedStart(Runnable onCreated) throws IOException {
     ProcessTree startProcess = DurableFiles.readJson(resolveStartFile(), ProcessTree.class);
     try {
       if (!startProcess.predatesBoot() && (latestIncarnation == null || !isAlive())) {
+        runningStart = startProcess;
         adoptService(startProcess);
+        onCreated.run();
       }
     } catch (IOException e) {
       LOGGER.warn("Cannot complete the start of {}: {}", name, e.getMessage());
       startProcess.kill();
+    } finally {
+      runningStart = null;
     }
     Files.delete(resolveStartFile());
   }
 
   private void adoptService(ProcessTree startProcess) throws IOException {
-    StartProcess request = new AgentRequest.StartNode(name);
-    LaunchPlan plan = planner.planLaunch(request, false);
+    LaunchPlan plan = planner.planLaunch(new AgentRequest.StartNode(name), false);
     if (!(plan.command() instanceof NodeCommand.Service command)) {
       throw new IOException("its plugin no longer runs it as a service");
     }
-    latestIncarnation =
-        createServiceIncarnation(
-            new ServiceStart(name, command, plan.workingDirectory()).adoptService(startProcess),
-            plan);
-    writeRecord(
-        Files.exists(recordFile)
-            ? DurableFiles.readJson(recordFile, ProcessRecord.class).withNewIncarnation()
-            : ProcessRecord.createFirst(request));
+    try {
+      latestIncarnation =
+          createServiceIncarnation(
+              new ServiceStart(name, command, plan.workingDirectory()).adoptService(startProcess),
+              plan);
+    } catch (IOException e) {
+      cleanUpFailedStart(command, plan);
+      throw e;
+    }
   }
 
   /** An agent that has adopted a service asks the plugin for its stop command again. */

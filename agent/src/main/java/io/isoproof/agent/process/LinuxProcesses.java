@@ -62,15 +62,15 @@ public final class LinuxProcesses {
     planner = new LaunchPlanner(configuration, settings, network, nodePlanner);
   }
 
-  /** Includes the services that an earlier agent incarnation was starting. */
+  public List<String> listInterruptedStarts() throws IOException {
+    return DurableFiles.listDirectory(stateDirectory.resolve(RECORD_DIRECTORY)).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(fileName -> fileName.endsWith(LinuxProcess.START_FILE_SUFFIX))
+        .map(fileName -> fileName.substring(0, fileName.lastIndexOf('.')))
+        .toList();
+  }
+
   public List<ProcessRecord> readRecords() throws IOException {
-    for (Path file : DurableFiles.listDirectory(stateDirectory.resolve(RECORD_DIRECTORY))) {
-      String fileName = file.getFileName().toString();
-      if (fileName.endsWith(LinuxProcess.START_FILE_SUFFIX)) {
-        createProcess(fileName.substring(0, fileName.lastIndexOf('.')), _ -> {})
-            .completeInterruptedStart();
-      }
-    }
     return readRecordFiles(stateDirectory, ProcessRecord.class);
   }
 

@@ -6,37 +6,18 @@ import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.api.NodeCommand;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Starts a node whose start command returns, and finds its main process. */
 record ServiceStart(String name, NodeCommand.Service command, Path workingDirectory) {
   private static final Duration SERVICE_PID_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Runs its arguments only once it has read a line, and so never if the agent dies before. */
-  private static final List<String> BARRIER_PREFIX =
-      List.of("sh", "-c", "read -r line && exec \"$@\"", "isoproof");
-
   /** {@code onCreated} receives the start command's process before that runs. */
   ProcessTree startService(Path logFile, Consumer<ProcessTree> onCreated) throws IOException {
-    String marker = UUID.randomUUID().toString();
-    List<String> prefix =
-        Commands.concatenate(BARRIER_PREFIX, ProcessTree.createMarkerPrefix(marker));
-    Process process =
-        Commands.startWithLog(
-            Commands.concatenate(prefix, command.startCommand()), workingDirectory, logFile);
-    ProcessTree startProcess;
-    try (OutputStream input = process.getOutputStream()) {
-      startProcess = ProcessTree.identify(process.pid(), marker);
-      onCreated.accept(startProcess);
-      input.write('\n');
-    }
-    Commands.awaitCommand(process, logFile, Commands.DATABASE_COMMAND_TIMEOUT);
-    return startProcess.identifyService(awaitServicePid());
+    return Commands.runAsTree(command.startCommand(), workingDirectory, logFile, onCreated)
+        .identifyService(awaitServicePid());
   }
 
   /** Completes the start that an earlier agent incarnation began with {@code startProcess}. */

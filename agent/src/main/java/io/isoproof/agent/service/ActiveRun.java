@@ -42,6 +42,9 @@ final class ActiveRun {
   private static final Duration ABORT_INTERVAL = Duration.ofMillis(500);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
+  /** After this time, the agent serves the run while a slow stop or start goes on. */
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(3);
+
   /**
    * How long a run without a coordinator keeps other runs out. Exceeds the time in which a hung
    * coordinator is replaced, counted from the timeout of its connections.
@@ -88,8 +91,21 @@ final class ActiveRun {
     faults =
         FaultStateMachine.recover(
             runHost.getUndoLog(), actuator, host::getClockMillis, host::mapConcurrently);
-    processFaults.releaseEndedFaults(faults.getActiveFaults());
+    host.awaitTask(() -> runUnlessEnded(this::recoverFaultsAndProcesses), RECOVERY_TIMEOUT);
     lastContactMillis = host.getClockMillis();
+  }
+
+  private void recoverFaultsAndProcesses() {
+    List<Runnable> steps =
+        List.of(
+            faults::healRecoveredFaults, () -> processFaults.recoverProcesses(faults::isFaultOpen));
+    var _ =
+        host.mapConcurrently(
+            steps,
+            step -> {
+              step.run();
+              return step;
+            });
   }
 
   RunAssignment getAssignment() {

@@ -6,6 +6,7 @@ import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.agent.protocol.RunFile;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,11 @@ public interface AgentHost {
 
   /** Runs {@code task} soon. The caller does not wait for it. */
   void executeTask(Runnable task);
+
+  /** Runs {@code task}. A host with threads waits at most {@code timeout}, and lets it continue. */
+  default void awaitTask(Runnable task, Duration timeout) throws IOException {
+    task.run();
+  }
 
   /** Completes the arguments to a description of the machine. */
   AgentDescription describeMachine(

@@ -43,6 +43,16 @@ public interface ProcessControl {
   /** Makes a {@link #launchProcess} that waits for a start command fail. Never waits for it. */
   default void abortStart() throws IOException {}
 
+  /**
+   * Returns whether an earlier agent incarnation died during a start command. Ask before a launch.
+   */
+  default boolean hasInterruptedStart() {
+    return false;
+  }
+
+  /** Waits for that command, and adopts its server or else kills what it left. */
+  default void completeInterruptedStart(Runnable onCreated) throws IOException {}
+
   boolean isAlive();
 
   /**

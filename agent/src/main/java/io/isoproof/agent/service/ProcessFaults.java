@@ -1,17 +1,16 @@
 package io.isoproof.agent.service;
 
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toSet;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.fault.FaultActuator.Effect;
-import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** Applies and undoes process faults, on all local targets concurrently. Thread-safe. */
@@ -126,15 +125,18 @@ final class ProcessFaults {
   }
 
   /**
-   * Releases the processes whose stored record lacks the heal of a fault, as after a failed write.
+   * Completes interrupted starts, and releases the processes whose stored record lacks the heal of
+   * a fault, as after a failed write.
    */
-  void releaseEndedFaults(List<FaultStatus> activeFaults) {
-    Set<Long> activeIds = activeFaults.stream().map(FaultStatus::faultId).collect(toSet());
+  void recoverProcesses(LongPredicate isFaultOpen) {
     var _ =
         host.mapConcurrently(
-            supervisor.listProcesses(),
+            supervisor.listOpenedProcesses(),
             process -> {
-              process.releaseEndedFaults(activeIds, restartsEnabled);
+              process.completeInterruptedStart();
+              if (process.findRecord().isPresent()) {
+                process.releaseEndedFaults(isFaultOpen, restartsEnabled);
+              }
               return process;
             });
   }

@@ -1,5 +1,6 @@
 package io.isoproof.agent.service;
 
+import io.isoproof.agent.protocol.AgentRequest.StartNode;
 import io.isoproof.agent.protocol.AgentRequest.StartProcess;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
@@ -42,6 +43,14 @@ final class ProcessSupervisor {
       openProcess(recovered.request())
           .adoptProcess(recovered, killedNames.contains(recovered.request().name()));
     }
+    for (String name : runHost.listInterruptedStarts()) {
+      openProcess(new StartNode(name));
+    }
+  }
+
+  /** Returns the processes with those whose first start has not stored a record. */
+  List<SupervisedProcess> listOpenedProcesses() {
+    return List.copyOf(processes.values());
   }
 
   private synchronized SupervisedProcess openProcess(StartProcess request) throws IOException {
@@ -49,7 +58,7 @@ final class ProcessSupervisor {
     if (process == null) {
       ProcessControl control =
           runHost.openProcess(request.name(), line -> lineConsumer.accept(request.role(), line));
-      process = new SupervisedProcess(control, host::getClockMillis, onEvent);
+      process = new SupervisedProcess(request.name(), control, host::getClockMillis, onEvent);
       processes.put(request.name(), process);
     }
     return process;

@@ -33,6 +33,13 @@ public interface RunHost {
   List<ProcessRecord> readProcessRecords() throws IOException;
 
   /**
+   * Returns the services that an earlier agent incarnation was starting. They may lack a record.
+   */
+  default List<String> listInterruptedStarts() throws IOException {
+    return List.of();
+  }
+
+  /**
    * Kills the initialization commands of earlier agent incarnations, and the nodes whose record
    * they could not write. Returns the names of those nodes.
    */

@@ -13,7 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +30,7 @@ final class SupervisedProcess {
   private static final Duration MIN_RESTART_INTERVAL = Duration.ofSeconds(1);
   private static final int QUOTED_OUTPUT_LENGTH = 600;
 
+  private final String name;
   private final ProcessControl control;
   private final LongSupplier clockMillis;
   private final Runnable onEvent;
@@ -44,11 +45,17 @@ final class SupervisedProcess {
   /** Whether the transitions describe what happened before this agent incarnation started. */
   private boolean adopting;
 
+  /** Whether each transition must first await a start command of an earlier agent incarnation. */
+  private volatile boolean startInterrupted;
+
   /** {@code onEvent} is run after each new journal entry. */
-  SupervisedProcess(ProcessControl control, LongSupplier clockMillis, Runnable onEvent) {
+  SupervisedProcess(
+      String name, ProcessControl control, LongSupplier clockMillis, Runnable onEvent) {
+    this.name = name;
     this.control = control;
     this.clockMillis = clockMillis;
     this.onEvent = onEvent;
+    startInterrupted = control.hasInterruptedStart();
     lastLaunchMillis = clockMillis.getAsLong() - MIN_RESTART_INTERVAL.toMillis();
   }
 
@@ -59,6 +66,9 @@ final class SupervisedProcess {
    */
   synchronized void adoptProcess(ProcessRecord recovered, boolean wasKilled) throws IOException {
     current = recovered;
+    if (startInterrupted) {
+      return;
+    }
     if (wasKilled) {
       enterStoppedState("was killed by its agent, which could not write its record");
     } else if (recovered.describesNode() && hasExited(recovered)) {
@@ -72,6 +82,24 @@ final class SupervisedProcess {
       adopting = false;
     } else if (recovered.stopPending() && !control.isAlive() && control.hasDiedWithMachine()) {
       updateRecord(recovered.withStopPending(false));
+    }
+  }
+
+  synchronized void completeInterruptedStart() {
+    if (!startInterrupted) {
+      return;
+    }
+    try {
+      control.completeInterruptedStart(
+          () ->
+              updateRecord(
+                  findRecord()
+                      .map(ProcessRecord::withNewIncarnation)
+                      .orElseGet(() -> ProcessRecord.createFirst(new StartNode(name)))));
+    } catch (IOException e) {
+      LOGGER.error("Cannot complete the start of {}: {}", name, e.toString());
+    } finally {
+      startInterrupted = false;
     }
   }
 
@@ -89,6 +117,7 @@ final class SupervisedProcess {
   }
 
   synchronized void startProcess(StartProcess request) throws IOException {
+    completeInterruptedStart();
     if (current != null) {
       detectExit();
       if (getRecord().expectsProcess() || getRecord().state() == State.DOWN) {
@@ -264,6 +293,9 @@ final class SupervisedProcess {
    * Returns, without waiting for a transition, whether {@link #superviseProcess} has work to do.
    */
   boolean needsSupervision() {
+    if (startInterrupted) {
+      return false;
+    }
     return hasExited(getRecord())
         || hasServerExited(getRecord())
         || isOverdueOrphan()
@@ -304,6 +336,7 @@ final class SupervisedProcess {
   }
 
   private void detectExit() throws IOException {
+    completeInterruptedStart();
     ProcessRecord process = getRecord();
     if (!hasExited(process)) {
       // The wrapper is left running, because it may start the server again.
@@ -397,11 +430,11 @@ final class SupervisedProcess {
     return updated.state() != process.state();
   }
 
-  /** Heals the faults in the record other than {@code activeIds}, as no request will do that. */
-  synchronized void releaseEndedFaults(Set<Long> activeIds, boolean restart) {
+  /** Heals the faults in the record that have ended, as no request will do that. */
+  synchronized void releaseEndedFaults(LongPredicate isFaultOpen, boolean restart) {
     for (long faultId : getRecord().faultIds()) {
       try {
-        if (!activeIds.contains(faultId)) {
+        if (!isFaultOpen.test(faultId)) {
           healFault(faultId, restart);
         }
       } catch (IOException e) {
@@ -416,6 +449,7 @@ final class SupervisedProcess {
    * @param restart false if the run is ending, so that a process that is down stays stopped
    */
   synchronized String healFault(long faultId, boolean restart) throws IOException {
+    completeInterruptedStart();
     if (getRecord().faultIds().contains(faultId)) {
       completeInterruptedStop(control.getStopTimeout());
     }

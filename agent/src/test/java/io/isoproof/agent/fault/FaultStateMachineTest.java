@@ -10,11 +10,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FaultStateMachineTest {
   private static final Fault FAULT = new Fault.Pause(List.of("n1"));
@@ -28,6 +26,7 @@ class FaultStateMachineTest {
     machine =
         FaultStateMachine.recover(
             fake, fake, () -> fake.clockMillis, FaultStateMachineTest::mapInOrder);
+    machine.healRecoveredFaults();
   }
 
   private static <T, R> List<R> mapInOrder(List<T> inputs, Function<T, R> function) {
@@ -110,7 +109,6 @@ class FaultStateMachineTest {
 
   /** The agent connects to its coordinator only after this call. */
   @Test
-  @ExpectedToFail(withExceptions = TimeoutException.class)
   void restartDoesNotWaitForASlowHeal() throws Exception {
     applyFault(1, 7);
     CompletableFuture<Boolean> healEnd = new CompletableFuture<>();

@@ -222,4 +222,16 @@ class CleanStopTest {
     assertThat(stopServer(List.of("bash", "-c", wrapper, script), false, Duration.ofSeconds(20)))
         .isEqualTo(new StopResult(false, OptionalInt.empty()));
   }
+
+  @Test
+  void trapThatFailsToStopAnExitedDaemonStopsCleanly() throws Exception {
+    // The server reports its start once its wrapper has reaped the subshell.
+    String script =
+        "trap 'exit 0' TERM; until test -e $0; do sleep 0.01; done; echo $$; while :; do sleep 0.1; done";
+    String wrapper = "trap 'exit 1' TERM; (bash -c \"$0\" $1 &); : > $1; sleep 600 & wait";
+    List<String> command =
+        List.of("bash", "-c", wrapper, script, directory.resolve("started").toString());
+    assertThat(stopServer(command, false, Duration.ofSeconds(20)))
+        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+  }
 }

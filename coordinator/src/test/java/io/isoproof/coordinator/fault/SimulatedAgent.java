@@ -82,6 +82,7 @@ final class SimulatedAgent implements UndoLog, FaultActuator {
       if (machine == null && !disabled) {
         machine =
             FaultStateMachine.recover(this, this, clock::getNowMillis, SimulatedAgent::mapInOrder);
+        machine.healRecoveredFaults();
       }
     } catch (IOException | Crash _) {
       crashAgent();

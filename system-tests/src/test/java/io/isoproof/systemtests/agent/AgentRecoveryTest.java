@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,11 +93,13 @@ class AgentRecoveryTest {
       agent.awaitNode("n1"); // A fault without a durable intent has no effect.
     }
     agent.startAgent();
+    agent.rejoinRun(1);
+    waitUntil(
+        "the agent has healed without a request",
+        () -> agent.call(new AgentRequest.GetStatus()).activeFaults().isEmpty());
     agent.awaitNode("n1");
     assertThat(listPacketRules()).doesNotContain("drop", "lookup 100");
-    agent.rejoinRun(1);
     assertThat(agent.listTree("n1")).hasSize(3).noneMatch(ProcessEntry::isSuspended);
-    assertThat(agent.call(new AgentRequest.GetStatus()).activeFaults()).isEmpty();
     if (logged) {
       agent.expectState(
           new AgentRequest.ApplyFault(faultId, fault, LONG_LEASE), FaultStatus.State.HEALED);
@@ -204,6 +207,7 @@ class AgentRecoveryTest {
 
     agent.startAgent();
     agent.rejoinRun(1);
+    agent.call(request); // As a coordinator does. It returns only after the recovery of n1.
     agent.awaitNode("n1");
     assertThat(agent.getProcess("n1").pid()).isEqualTo(agent.queryNode("n1", "pid"));
   }
@@ -278,10 +282,18 @@ class AgentRecoveryTest {
   }
 
   @ExtendedTest
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  @Test
   @ExpectedToFail("A service has no exit watcher by which it can be found")
-  void serviceThatIsInNoRecordDoesNotOutliveTheRun(Environment environment, @TempDir Path directory)
+  void serviceThatIsInNoRecordDoesNotOutliveTheRun(@TempDir Path directory) throws Exception {
+    // ExpectedToFail does not apply to a parameterized test.
+    EnvironmentExtension.runMethod(
+        getClass(),
+        "verifyUnrecordedServiceIsKilled",
+        Environment.LOCAL_WITHOUT_ROOT_OR_NFT,
+        directory);
+  }
+
+  void verifyUnrecordedServiceIsKilled(Environment environment, @TempDir Path directory)
       throws Exception {
     verifyUnrecordedServerIsKilled(environment, directory, "service");
   }
@@ -316,8 +328,6 @@ class AgentRecoveryTest {
 
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  @ExtendedTest
-  @ExpectedToFail("A restarted agent connects only after the start command has returned")
   void restartedAgentServesItsRunDuringASlowStartCommand(
       Environment environment, @TempDir Path directory) throws Exception {
     try (var agent = new AgentFixture(environment, directory, Map.of())) {

@@ -23,7 +23,16 @@ public final class EnvironmentExtension implements InvocationInterceptor {
       ExtensionContext context)
       throws Exception {
     invocation.skip();
-    Environment environment = (Environment) call.getArguments().getFirst();
+    runMethod(
+        call.getTargetClass(),
+        call.getExecutable().getName(),
+        (Environment) call.getArguments().getFirst(),
+        (Path) call.getArguments().getLast());
+  }
+
+  static void runMethod(
+      Class<?> testClass, String methodName, Environment environment, Path directory)
+      throws Exception {
     List<String> command =
         List.of(
             System.getProperty("java.home") + "/bin/java",
@@ -35,10 +44,10 @@ public final class EnvironmentExtension implements InvocationInterceptor {
             "-cp",
             System.getProperty("java.class.path"),
             EnvironmentExtension.class.getName(),
-            call.getTargetClass().getName(),
-            call.getExecutable().getName(),
+            testClass.getName(),
+            methodName,
             environment.name(),
-            call.getArguments().getLast().toString());
+            directory.toString());
     Process process =
         new ProcessBuilder(Commands.concatenate(environment.createCommandPrefix(), command))
             .redirectErrorStream(true)

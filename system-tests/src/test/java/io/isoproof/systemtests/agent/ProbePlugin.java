@@ -17,8 +17,8 @@ import java.util.Optional;
 /** Launches {@link ProbeNode}s, as foreground programs or as services. */
 public final class ProbePlugin implements DatabasePlugin {
   /**
-   * A service's start command returns only when the run's directory has no file {@code hold}. So
-   * does an initialization command. Both fail if it has a file {@code fail}.
+   * A service's start command returns only when the run's directory has no file {@code hold}. It
+   * fails if that has a file {@code fail}.
    */
   private static final String START_BARRIER =
       "while test -e ../../hold; do sleep 0.1; done; test ! -e ../../fail";
@@ -67,7 +67,7 @@ public final class ProbePlugin implements DatabasePlugin {
           List.of(
               "sh",
               "-c",
-              "id -u >> initializations; echo $$ > initialization-pid; " + START_BARRIER));
+              "id -u >> initializations; echo $$ > initialization-pid; while test -e ../../hold-initialization; do sleep 0.1; done"));
     }
 
     @Override

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(EnvironmentExtension.class)
 class ProcessFaultTest {
@@ -214,7 +213,7 @@ class ProcessFaultTest {
       throws Exception {
     try (var agent = new AgentFixture(environment, directory, Map.of())) {
       agent.openRun(AgentFixture.RUN_ID, 1, Map.of());
-      Path hold = Files.createFile(agent.resolveRunFile("hold"));
+      Path hold = Files.createFile(agent.resolveRunFile("hold-initialization"));
       try {
         agent.sendWithoutWaiting(new AgentRequest.StartNode("n1"));
         Path pidFile = agent.resolveRunFile("nodes/n1/initialization-pid");
@@ -236,7 +235,6 @@ class ProcessFaultTest {
 
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  @ExpectedToFail("The tree of a failed start command is not killed")
   void failedStartCommandLeavesNoDaemon(Environment environment, @TempDir Path directory)
       throws Exception {
     try (var agent = new AgentFixture(environment, directory, Map.of())) {

@@ -1,0 +1,11 @@
+# The wrapper of a daemon failed a clean stop
+
+**Found by** a developer, with an independent tester's script.
+
+**How it showed.** A wrapper started `redis-server --daemonize yes`, and its trap ran `redis-cli shutdown`. That found no server and returned 1, and the run exited with 4.
+
+**Cause.** The agent stops the server before it signals the wrapper. It excused the resulting code only after it had read a clean one from the server, and a daemon has none.
+
+**Fix.** Codes 1 and 127 are also excused after a daemon's exit.
+
+**Test.** `CleanStopTest.trapThatFailsToStopAnExitedDaemonStopsCleanly`.
