@@ -7,21 +7,30 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | Defect | Test |
 |---|---|
 | Under the snapshot isolation models and `consistent-view`, a Jepsen file or a run without a sweep can pass although every order of its unread blind appends violates the model. An exact check is NP-complete. | `CycleAnomalyTest.violationUnderEveryOrderOfUnreadAppendsDoesNotPass` |
-| After a node's `isoproof exit-watcher` was killed, as with the whole harness, an error code in that node's shutdown goes unnoticed. | `CleanStopTest.failedStopIsNotCleanAfterTheExitWatcherWasKilled` |
+| A hang in a stop passes if a wrapper script kills the server and exits with 0. | `CleanStopTest.hungServerThatItsWrapperKillsDoesNotStopCleanly` |
+| A stop passes if the server exits cleanly, and the trap of a wrapper that polls it then fails with 1. | `CleanStopTest.failedStepOfAPollingWrapperHasItsExitCode` |
+| Before Linux 6.15, after a node's `isoproof exit-watcher` was killed, an error code in that node's shutdown goes unnoticed. | `CleanStopTest.failedStopIsNotCleanWithoutAnExitWatcherOrPidfds` |
+
+## A correct database can exit with 4
+
+| Defect | Test |
+|---|---|
+| `log-patterns` matches a line from before the run if a start command writes it again, as when it trims the log. | `LogFollowerTest.earlierLineOfATrimmedLogDoesNotMatch` |
+| After half of the stop timeout, a wrapper's trap can send a second SIGTERM, on which some servers abort. | `CleanStopTest.serverThatAbortsOnASecondSignalStopsCleanly` |
+| A server that only its wrapper's trap can stop gets half of the stop timeout, or a tenth before Linux 6.15. | `CleanStopTest.serverThatOnlyItsWrapperCanStopGetsTheWholeTimeout` |
+| The wrapper `set -e; server & trap 'kill $!' EXIT; wait` fails every stop, because its `kill` does. | `CleanStopTest.exitTrapThatKillsTheExitedServerStopsCleanly` |
 
 ## A secret or a process can remain
 
 | Defect | Test |
 |---|---|
-| If a copy-on-write disk is full from a node's restart until its agent dies, that server outlives the run. | `AgentServiceTest.nodeThatIsRestartedWithoutARecordDoesNotOutliveTheRun` |
 
 ## A run can exit with 2 although it could be decided
 
 | Defect | Test |
 |---|---|
-| An agent that crashes during a node's slow stop or a service's slow start stays away until that ends. Its other faults can outlast their leases meanwhile. | `FaultStateMachineTest.restartDoesNotWaitForASlowHeal` |
 | A lost write is not proven behind more unreadable keys than the sweep can try in `timeouts.recovery`. | `UnreadableKeyScenarioTest.unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss` |
-| Under a wrapper script with a trap, a server's exit code is lost if it exits in the last tenth of the stop timeout. | `CleanStopTest.serverThatExitsJustBeforeTheTimeoutStopsCleanly` |
+| Before Linux 6.15, under a wrapper with a trap, a server's exit code is lost in the last tenth of the stop timeout. | `CleanStopTest.serverThatExitsJustBeforeTheTimeoutStopsCleanlyWithoutPidfds` |
 
 ## Commands and reports
 

@@ -63,15 +63,25 @@ public record ProcessEntry(
   boolean hasOpenFile(Set<String> linkTargets) {
     for (File link :
         Objects.requireNonNullElse(new File(PROC, pid + "/fd").listFiles(), new File[0])) {
-      try {
-        if (linkTargets.contains(Files.readSymbolicLink(link.toPath()).toString())) {
-          return true;
-        }
-      } catch (IOException _) {
-        // The descriptor was closed.
+      if (linkTargets.contains(readDescriptorLink(link.getName()))) {
+        return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether a pipe connects the standard output of {@code writer} to this one's input. */
+  public boolean readsOutputOf(ProcessEntry writer) {
+    String input = readDescriptorLink("0");
+    return input.startsWith("pipe:") && input.equals(writer.readDescriptorLink("1"));
+  }
+
+  private String readDescriptorLink(String descriptor) {
+    try {
+      return Files.readSymbolicLink(new File(PROC, pid + "/fd/" + descriptor).toPath()).toString();
+    } catch (IOException _) {
+      return ""; // The descriptor was closed.
+    }
   }
 
   /** Returns the process's path in the cgroup v2 hierarchy. */

@@ -266,14 +266,21 @@ record CleanStop(
     boolean hasBusyHandler =
         hasWrapperHandler
             && (!areParentsIdle
-                || !wrapped.siblings().isEmpty()
-                || !WrappedServers.selectServers(servers, tree.findMembers()).siblings().isEmpty());
+                || wrapped.hasIndependentSibling()
+                || WrappedServers.selectServers(servers, tree.findMembers())
+                    .hasIndependentSibling());
     boolean exited = signalServers(servers, fallbackNanos);
+    if (!exited
+        && servers.stream()
+            .filter(ProcessEntry::isAlive)
+            .noneMatch(server -> server.catchesSignal(signal) || server.ignoresSignal(signal))) {
+      // A signal that the wrapper forwards would abort the shutdown, with a code that looks clean.
+      exited = awaitExits(servers, deadlineNanos);
+    }
     List<OptionalInt> exitCodes = wrapped.readExitCodes();
     boolean hasCleanServerExit = hasCleanServerExit(exitCodes);
     // A wrapper that only waits for its server goes on by itself, and may pass on a code. A busy
-    // one
-    // needs the signal at once, because it would take the server's exit for a crash.
+    // one needs the signal at once, because it would take the server's exit for a crash.
     boolean needsSignal =
         hasBusyHandler
             ? hasCleanServerExit(completeCodes(exitCodes, wrapped.servers(), reader))

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The servers of a node whose parent is a wrapper. The wrapper may never pass their exit codes on,
@@ -56,6 +57,15 @@ record WrappedServers(
                 wrapperPids.contains(member.parentPid()) && !wrapperPids.contains(member.pid()))
         .filter(member -> servers.stream().noneMatch(server -> server.pid() == member.pid()))
         .toList();
+  }
+
+  /** Ignores the later commands of a pipeline, which exit with the first. */
+  boolean hasIndependentSibling() {
+    return siblings.stream()
+        .anyMatch(
+            sibling ->
+                Stream.concat(servers.stream(), siblings.stream())
+                    .noneMatch(sibling::readsOutputOf));
   }
 
   /**

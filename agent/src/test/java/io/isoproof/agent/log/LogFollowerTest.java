@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogFollowerTest implements LogSource {
   private static final String LOG = "server.log";
@@ -267,6 +268,17 @@ class LogFollowerTest implements LogSource {
     Files.writeString(directory.resolve("previous.log"), "PANIC\n");
     Files.writeString(directory.resolve(LOG), "started\n");
     verifyPass(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rewritten lines cannot be told from lines that the server logs again",
+      withExceptions = AssertionError.class)
+  void earlierLineOfATrimmedLogDoesNotMatch() throws IOException {
+    appendText(LOG, "started\nPANIC\n");
+    startRun();
+    Files.writeString(directory.resolve(LOG), "PANIC\n");
+    verifyPass(0);
   }
 
   @Test

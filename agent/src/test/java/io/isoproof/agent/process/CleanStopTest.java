@@ -224,6 +224,69 @@ class CleanStopTest {
   }
 
   @Test
+  void wrapperOfAPipelineExitsOnItsOwn() throws Exception {
+    assertThat(stopWrapper("trap 'exit 0' TERM; SERVER | cat; exit 3"))
+        .isEqualTo(new StopResult(false, OptionalInt.of(3)));
+  }
+
+  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
+  @Test
+  void serverThatResetsItsHandlerGetsNoSecondSignal() throws Exception {
+    assertThat(stopSlowServer("signal.SIG_DFL", FAILED_STOP_EXIT_CODE))
+        .isEqualTo(new StopResult(false, OptionalInt.of(FAILED_STOP_EXIT_CODE)));
+  }
+
+  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
+  @Test
+  @ExpectedToFail(
+      value = "the wrapper forwards the signal that it gets after half of the timeout",
+      withExceptions = AssertionError.class)
+  void serverThatAbortsOnASecondSignalStopsCleanly() throws Exception {
+    assumeExitCodesInPidfds();
+    assertThat(stopSlowServer("lambda *_: os._exit(1)", 0))
+        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+  }
+
+  /** The shutdown takes just over half of the timeout, under a wrapper that forwards SIGTERM. */
+  private StopResult stopSlowServer(String secondHandler, int exitCode) throws Exception {
+    String script =
+        """
+        import os, signal, time
+        def stop_server(*_):
+            signal.signal(signal.SIGTERM, %s)
+            time.sleep(11)
+            os._exit(%d)
+        signal.signal(signal.SIGTERM, stop_server)
+        print(os.getpid(), flush=True)
+        while True:
+            time.sleep(0.1)
+        """
+            .formatted(secondHandler, exitCode);
+    String wrapper = "trap 'kill $!' TERM; python3 -c \"$0\" & wait $!; wait $!";
+    return stopServer(List.of("bash", "-c", wrapper, script), false, Duration.ofSeconds(20));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "code 1 of a late trap cannot be told from that of its failed kill",
+      withExceptions = AssertionError.class)
+  void failedStepOfAPollingWrapperHasItsExitCode() throws Exception {
+    assertThat(stopWrapper("trap 'exit 1' TERM; SERVER & while :; do sleep 1; done"))
+        .isEqualTo(new StopResult(false, OptionalInt.of(1)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a wrapper may stop its server with SIGKILL",
+      withExceptions = AssertionError.class)
+  void hungServerThatItsWrapperKillsDoesNotStopCleanly() throws Exception {
+    String script = "trap '' TERM; echo $$; exec sleep 600";
+    String wrapper = "trap 'kill -KILL $!; exit 0' TERM; bash -c \"$0\" & wait";
+    assertThat(stopServer(List.of("bash", "-c", wrapper, script), false, Duration.ofSeconds(20)))
+        .isNotEqualTo(new StopResult(false, OptionalInt.empty()));
+  }
+
+  @Test
   void trapThatFailsToStopAnExitedDaemonStopsCleanly() throws Exception {
     // The server reports its start once its wrapper has reaped the subshell.
     String script =
