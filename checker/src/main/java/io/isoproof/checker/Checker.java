@@ -30,7 +30,8 @@ public final class Checker {
 
   /**
    * Checks a growing history: refreshes it until it is complete, passes anomalies to the listener
-   * as they are proven, and then returns the same result as {@link #check}.
+   * as they are proven, and then returns the result of {@link #check}. It also keeps the listener's
+   * proofs whose real-time order the final timeline lacks.
    */
   public static CheckResult follow(HistorySource history, CheckOptions options)
       throws InterruptedException {

@@ -6,6 +6,7 @@ import io.isoproof.history.digest.ListDigest;
 import io.isoproof.proof.Claim;
 import io.isoproof.proof.Proof;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class LiveCheck implements AutoCloseable {
   private final Duration pollInterval;
   private final CheckPipeline pipeline;
   private final Set<Claim> reportedClaims = new HashSet<>();
+  private final List<Proof> reportedRealtimeProofs = new ArrayList<>();
   private boolean hasUnsearchedBlocks;
   private boolean hasComputedDigests;
   private boolean isPreparedForEnd;
@@ -117,8 +119,18 @@ public final class LiveCheck implements AutoCloseable {
       Thread.sleep(analyzeNewBlocks());
     }
     CheckResult result = pipeline.finishCheck();
+    List<Proof> retainedProofs =
+        reportedRealtimeProofs.stream()
+            .filter(proof -> !result.proofs().containsKey(proof.type()) && !isOnTimeline(proof))
+            .toList();
     result.proofs().values().forEach(this::reportProofs);
-    return result;
+    return ResultFactory.addProofs(result, options, retainedProofs);
+  }
+
+  /** A late stream can move the timeline to other clocks, which refutes no message chain. */
+  private boolean isOnTimeline(Proof proof) {
+    return proof.clockWitnesses().stream()
+        .allMatch(witness -> history.findClockEvidence(witness.from(), witness.to()).isPresent());
   }
 
   /** Frees memory and scratch files, which can take seconds. */
@@ -130,6 +142,9 @@ public final class LiveCheck implements AutoCloseable {
   private void reportProofs(List<Proof> proofs) {
     for (Proof proof : proofs) {
       if (reportedClaims.add(proof.claim())) {
+        if (!proof.clockWitnesses().isEmpty()) {
+          reportedRealtimeProofs.add(proof);
+        }
         options.anomalyListener().accept(proof);
       }
     }

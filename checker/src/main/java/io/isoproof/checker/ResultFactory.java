@@ -6,6 +6,7 @@ import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
 import io.isoproof.proof.ViolatedModels;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -76,6 +77,29 @@ final class ResultFactory {
         Collections.unmodifiableMap(modelVerdicts),
         gaps,
         statistics);
+  }
+
+  /** Returns {@code result} with those of {@code addedProofs} that {@code options} forbid. */
+  static CheckResult addProofs(CheckResult result, CheckOptions options, List<Proof> addedProofs) {
+    AnomalyPolicy policy = AnomalyPolicy.fromOptions(options);
+    if (!violatesAny(addedProofs, policy.forbiddenTypes())) {
+      return result;
+    }
+    List<Proof> proofs = new ArrayList<>(addedProofs);
+    result.proofs().values().forEach(proofs::addAll);
+    result.permittedProofs().values().forEach(proofs::addAll);
+    return createResult(
+        options,
+        policy,
+        proofs,
+        result.gaps(),
+        result.statistics(),
+        types ->
+            policy.forbiddenTypesByModel().entrySet().stream()
+                .filter(entry -> entry.getValue().equals(types))
+                .filter(entry -> result.modelVerdicts().get(entry.getKey()) != Verdict.VALID)
+                .findAny()
+                .map(_ -> result.reason()));
   }
 
   private static Verdict decideVerdict(

@@ -63,6 +63,11 @@ public interface HistorySource extends AutoCloseable {
   /** Returns the evidence for two ranks if {@code latestEnd(earlier) < earliestStart(later)}. */
   Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank);
 
+  /** Returns whether its stream recorded {@code sample}, alone or in a handover. */
+  default boolean containsClockSample(ClockSample sample) {
+    return false;
+  }
+
   /**
    * Returns the missing ranges. Reading a block can reveal corruption, so the list is final only
    * after the source is complete and every block has been read. Rows that are lost in that way

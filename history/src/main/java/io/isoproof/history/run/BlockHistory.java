@@ -2,6 +2,7 @@ package io.isoproof.history.run;
 
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.ClockMeasurement;
+import io.isoproof.history.ClockSample;
 import io.isoproof.history.ControlRecord;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
@@ -157,6 +158,11 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
     Timing earlier = blocks.readStamps(earlierBlock, earlierRank);
     Timing later = blocks.readStamps(laterBlock, laterRank);
     return blocks.findClockEvidence(earlierBlock, earlier, laterBlock, later);
+  }
+
+  @Override
+  public boolean containsClockSample(ClockSample sample) {
+    return blocks.getPlannedBlocks().stream().anyMatch(block -> block.containsSample(sample));
   }
 
   @Override

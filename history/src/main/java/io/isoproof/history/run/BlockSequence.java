@@ -1,6 +1,5 @@
 package io.isoproof.history.run;
 
-import static io.isoproof.history.time.TimelineBuilder.NEIGHBOR_COUNT;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.history.ClockEvidence;
@@ -51,7 +50,7 @@ final class BlockSequence {
 
   private final List<StoredBlock> blocks = new CopyOnWriteArrayList<>();
   private final List<Publication> publications = new CopyOnWriteArrayList<>();
-  private final TimelineBuilder timelineBuilder = new TimelineBuilder(this::readSamplesAround);
+  private final TimelineBuilder timelineBuilder = new TimelineBuilder();
   private final ConcurrentLinkedQueue<RowDecoder> idleDecoders = new ConcurrentLinkedQueue<>();
 
   private final ProvisionalBlocks provisionalBlocks = new ProvisionalBlocks();
@@ -84,10 +83,13 @@ final class BlockSequence {
   }
 
   void addBlocks(List<StoredBlock> added) {
-    int firstIndex = blocks.size();
     blocks.addAll(added);
-    for (int index = firstIndex; index < blocks.size(); index++) {
-      timelineBuilder.addSegment(index, blocks.get(index).getSummary());
+    for (StoredBlock block : added) {
+      timelineBuilder.addSegment(
+          block.getSummary(),
+          block.getSummary().lastSamples().isEmpty()
+              ? _ -> List.of()
+              : block.readSection(Segment::readClockSamples)::getSamples);
     }
   }
 
@@ -355,29 +357,6 @@ final class BlockSequence {
     Publication publication = publications.get(blockIndex);
     return new SampleWindow(
         blocks, publication.knownBlockCount(), requireNonNull(publication.timeline()), blockIndex);
-  }
-
-  private List<ClockSample> readSamplesAround(int blockIndex, ClockSample center) {
-    List<ClockSample> samples = new ArrayList<>(readSamples(blockIndex, center.stream()));
-    int position = Math.max(0, samples.indexOf(center));
-    for (int index = blockIndex - 1; index >= 0 && position < NEIGHBOR_COUNT; index--) {
-      List<ClockSample> earlier = readSamples(index, center.stream());
-      samples.addAll(0, earlier);
-      position += earlier.size();
-    }
-    int end = position + NEIGHBOR_COUNT;
-    for (int index = blockIndex + 1; index < blocks.size() && samples.size() < end; index++) {
-      samples.addAll(readSamples(index, center.stream()));
-    }
-    return samples.subList(Math.max(0, position - NEIGHBOR_COUNT), Math.min(end, samples.size()));
-  }
-
-  private List<ClockSample> readSamples(int blockIndex, int stream) {
-    StoredBlock block = blocks.get(blockIndex);
-    int streamIndex = block.getSummary().findStreamIndex(stream);
-    return streamIndex < 0
-        ? List.of()
-        : block.readSection(Segment::readClockSamples).getSamples(streamIndex);
   }
 
   private static void appendLostRows(TransactionBlock target, int rowCount) {

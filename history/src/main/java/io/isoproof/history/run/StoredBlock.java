@@ -2,6 +2,7 @@ package io.isoproof.history.run;
 
 import static io.isoproof.history.codec.ByteReader.checkBound;
 
+import io.isoproof.history.ClockSample;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentSummary;
@@ -59,6 +60,18 @@ final class StoredBlock {
       recentSamples = new WeakReference<>(samples);
     }
     return samples;
+  }
+
+  boolean containsSample(ClockSample sample) {
+    SegmentSummary summary = getSummary();
+    if (summary.handovers().stream().anyMatch(handover -> handover.from().equals(sample))) {
+      return true;
+    }
+    int streamIndex = summary.findStreamIndex(sample.stream());
+    return streamIndex >= 0
+        && summary.lastSamples().stream()
+            .anyMatch(last -> last.hasSameClock(sample) && last.reading() >= sample.reading())
+        && readSection(Segment::readClockSamples).getSamples(streamIndex).contains(sample);
   }
 
   /** Applies a reader of rows, always to the same segment. It may find fewer rows than planned. */

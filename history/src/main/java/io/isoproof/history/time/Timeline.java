@@ -35,6 +35,13 @@ public final class Timeline {
     Span withHigh(long newHigh) {
       return new Span(clock, low, newHigh, offset, entry);
     }
+
+    /** Returns the empty span that follows this one at {@code exit}. */
+    Span createSuccessor(Handover exit) {
+      long nextLow = exit.to().reading();
+      long nextOffset = exit.from().reading() + offset - nextLow;
+      return new Span(ClockId.of(exit.to()), nextLow, nextLow, nextOffset, exit);
+    }
   }
 
   Timeline(List<Span> spans) {

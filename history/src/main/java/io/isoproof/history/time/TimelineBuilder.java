@@ -1,35 +1,30 @@
 package io.isoproof.history.time;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.batch.ClockId;
 import io.isoproof.history.batch.Handover;
 import io.isoproof.history.segment.SegmentSummary;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the spans of a {@link Timeline} from segment summaries. The timeline starts on the clock
- * of the lowest stream's first sample, and leaves a clock at the first handover from it. These
- * choices depend on the streams' contents, not on where segments begin and end. One thread owns an
+ * Chooses the spans of a {@link Timeline}. The timeline starts on the clock of the lowest stream's
+ * first sample, and by default leaves a clock at the first handover from it. Where it has no link
+ * to some clock for a while, as in a partition, it can order only one side, and takes the one whose
+ * samples have more weight. These choices depend on the streams' contents, not on where segments
+ * begin and end. None affects soundness, which {@link #isUsableExit} ensures. One thread owns an
  * instance.
  */
 public final class TimelineBuilder {
-  /** How many samples on each side of a clock's last one are searched for a link. */
-  public static final int NEIGHBOR_COUNT = 64;
-
   /** Readings and offsets beyond this magnitude are ignored, so that no time overflows. */
   private static final long MAX_MAGNITUDE = 1L << 60;
 
@@ -43,6 +38,9 @@ public final class TimelineBuilder {
   private static final long SEGMENT_SETTLE_MICROS =
       UNSETTLED_MICROS + MIN_CONTINUATION_MICROS + 500_000;
 
+  /** Another clock must exceed this multiple of the timeline's weight, so that ties are stable. */
+  private static final double MIN_WEIGHT_RATIO = 1.25;
+
   private static final Comparator<Handover> EXIT_ORDER =
       Comparator.comparingLong((Handover exit) -> exit.from().reading())
           .thenComparingInt(exit -> exit.from().stream());
@@ -51,58 +49,38 @@ public final class TimelineBuilder {
       Comparator.comparingLong((Handover exit) -> exit.to().reading())
           .thenComparing(EXIT_ORDER.reversed());
 
-  private final SampleReader sampleReader;
   private final Map<ClockId, ClockState> clocks = new HashMap<>();
-
-  /** The clocks whose neighbors end where their stream ends so far. */
-  private final Set<ClockState> clocksWithShortWindow = new HashSet<>();
-
+  private final Map<Integer, StreamIndexer> indexersByStream = new HashMap<>();
   private @Nullable ClockSample firstSample;
 
   private static final class ClockState {
     final NavigableMap<Long, List<Handover>> handoversByReading = new TreeMap<>();
     final List<Handover> relayedHandovers = new ArrayList<>();
-    @Nullable ClockSample lastSample;
-    int lastSegmentIndex;
+    final ClockIndex index = new ClockIndex();
+    long lastReading = -MAX_MAGNITUDE;
+  }
 
-    /** The samples around {@code lastSample}, or null if they must be read again. */
-    @Nullable List<ClockSample> neighbors;
-
-    long getLastReading() {
-      return lastSample == null ? -MAX_MAGNITUDE : lastSample.reading();
+  /**
+   * Adds the next segment of the history.
+   *
+   * @param sampleReader returns the segment's samples for a stream index, in recorded order
+   */
+  public void addSegment(SegmentSummary summary, IntFunction<List<ClockSample>> sampleReader) {
+    for (int streamIndex = 0; streamIndex < summary.ranges().size(); streamIndex++) {
+      indexersByStream
+          .computeIfAbsent(
+              summary.ranges().get(streamIndex).stream(),
+              _ -> new StreamIndexer(clock -> getClockState(clock).index))
+          .addSamples(sampleReader.apply(streamIndex));
     }
-  }
-
-  /** Reads samples that summaries do not hold. */
-  @FunctionalInterface
-  public interface SampleReader {
-    /** Returns {@code sample} and its neighbors in its stream, in recorded order. */
-    List<ClockSample> readSamplesAround(int segmentIndex, ClockSample sample);
-  }
-
-  public TimelineBuilder(SampleReader sampleReader) {
-    this.sampleReader = sampleReader;
-  }
-
-  /** Adds the next segment of the history. */
-  public void addSegment(int segmentIndex, SegmentSummary summary) {
-    for (ClockState clock : clocksWithShortWindow) {
-      if (summary.findStreamIndex(requireNonNull(clock.lastSample).stream()) >= 0) {
-        clock.neighbors = null;
-      }
-    }
-    clocksWithShortWindow.removeIf(clock -> clock.neighbors == null);
     ClockSample first = summary.firstSample();
     if (first != null && (firstSample == null || first.stream() < firstSample.stream())) {
       firstSample = first;
     }
     for (ClockSample sample : summary.lastSamples()) {
       ClockState clock = getClockState(ClockId.of(sample));
-      if (isInRange(sample.reading())
-          && (clock.lastSample == null || sample.isAfter(clock.lastSample))) {
-        clock.lastSample = sample;
-        clock.lastSegmentIndex = segmentIndex;
-        clock.neighbors = null;
+      if (isInRange(sample.reading())) {
+        clock.lastReading = Math.max(clock.lastReading, sample.reading());
       }
     }
     for (Handover handover : summary.handovers()) {
@@ -139,17 +117,81 @@ public final class TimelineBuilder {
         new Timeline.Span(ClockId.of(firstSample), -MAX_MAGNITUDE, -MAX_MAGNITUDE, 0, null);
     for (Handover exit = findExit(span, complete); exit != null; exit = findExit(span, complete)) {
       spans.add(span.withHigh(exit.from().reading()));
-      long low = exit.to().reading();
-      long offset = exit.from().reading() + span.offset() - low;
-      span = new Timeline.Span(ClockId.of(exit.to()), low, low, offset, exit);
+      span = span.createSuccessor(exit);
     }
-    long settledReading = getClockState(span.clock()).getLastReading() - UNSETTLED_MICROS;
+    long settledReading = getClockState(span.clock()).lastReading - UNSETTLED_MICROS;
     spans.add(span.withHigh(complete ? MAX_MAGNITUDE : Math.max(span.high(), settledReading)));
     return new Timeline(spans);
   }
 
   private @Nullable Handover findExit(Timeline.Span span, boolean complete) {
-    Handover recorded = findRecordedExit(span);
+    Handover exit =
+        findDefaultExit(
+            span,
+            recorded ->
+                !hasMoreWeight(
+                    recorded.from(), span, recorded.from().reading(), recorded, complete),
+            complete);
+    for (Handover link : getClockState(span.clock()).index.listLastLinks()) {
+      if (isUsableExit(span, link)
+          && (exit == null || link.from().reading() <= exit.from().reading())
+          && hasMoreWeight(link.to(), span, link.from().reading(), exit, complete)) {
+        exit = link;
+      }
+    }
+    return exit;
+  }
+
+  /**
+   * Returns whether the clock of {@code alternative} has more weight after that sample than the
+   * timeline has after {@code startReading}, until the timeline next has a link to that clock. The
+   * timeline leaves {@code firstSpan} at {@code firstExit}, and later spans at their default exits.
+   */
+  private boolean hasMoreWeight(
+      ClockSample alternative,
+      Timeline.Span firstSpan,
+      long startReading,
+      @Nullable Handover firstExit,
+      boolean complete) {
+    ClockId target = ClockId.of(alternative);
+    long remainingMicros = getRemainingMicros(alternative);
+    long endReading = getClockState(target).lastReading;
+    long elapsedMicros = 0;
+    long timelineWeight = 0;
+    Timeline.Span span = firstSpan;
+    Handover exit = firstExit;
+    long low = startReading;
+    while (elapsedMicros < remainingMicros) {
+      ClockIndex index = getClockState(span.clock()).index;
+      long high = exit == null ? MAX_MAGNITUDE : exit.from().reading();
+      LinkRange range = index.findNextRange(low, target, alternative.reading());
+      if (range != null && range.firstOriginReading() <= high + LinkRange.MAX_GAP_MICROS) {
+        timelineWeight += index.sumWeights(low, range.firstOriginReading(), Long.MAX_VALUE);
+        endReading = Math.max(range.firstTargetReading(), alternative.reading() + elapsedMicros);
+        break;
+      }
+      long spanMicros = Math.min(high - low, remainingMicros - elapsedMicros);
+      timelineWeight += index.sumWeights(low, low + spanMicros, Long.MAX_VALUE);
+      elapsedMicros += spanMicros;
+      if (exit == null) {
+        break;
+      }
+      span = span.createSuccessor(exit);
+      low = span.low();
+      if (span.clock().equals(target)) {
+        endReading = low;
+        break;
+      }
+      exit = findDefaultExit(span, _ -> true, complete);
+    }
+    long limit = (long) (timelineWeight * MIN_WEIGHT_RATIO);
+    return endReading - alternative.reading() > MIN_CONTINUATION_MICROS
+        && getClockState(target).index.sumWeights(alternative.reading(), endReading, limit) > limit;
+  }
+
+  private @Nullable Handover findDefaultExit(
+      Timeline.Span span, Predicate<Handover> recordedFilter, boolean complete) {
+    Handover recorded = findRecordedExit(span, recordedFilter);
     if (recorded == null) {
       Handover derived = deriveExit(span);
       return derived != null ? derived : findRelayedExit(span, complete);
@@ -159,11 +201,11 @@ public final class TimelineBuilder {
         : null;
   }
 
-  private @Nullable Handover findRecordedExit(Timeline.Span span) {
+  private @Nullable Handover findRecordedExit(Timeline.Span span, Predicate<Handover> filter) {
     for (List<Handover> exits :
         getClockState(span.clock()).handoversByReading.tailMap(span.low(), false).values()) {
       Optional<Handover> first =
-          exits.stream().filter(exit -> isUsableExit(span, exit)).min(EXIT_ORDER);
+          exits.stream().filter(exit -> isUsableExit(span, exit)).filter(filter).min(EXIT_ORDER);
       if (first.isPresent()) {
         return first.get();
       }
@@ -172,42 +214,17 @@ public final class TimelineBuilder {
   }
 
   /**
-   * Searches the last samples of the span's clock for a link to a clock that continues past it. No
+   * Returns a link from the last samples of the span's clock to a clock that continues past it. No
    * stream records a handover if the workers die with the recorder, or if all recorders restart
    * together.
    */
   private @Nullable Handover deriveExit(Timeline.Span span) {
-    ClockState clock = getClockState(span.clock());
-    if (clock.lastSample == null) {
-      return null;
-    }
-    if (clock.neighbors == null) {
-      clock.neighbors =
-          List.copyOf(sampleReader.readSamplesAround(clock.lastSegmentIndex, clock.lastSample));
-      if (clock.neighbors.size() - clock.neighbors.indexOf(clock.lastSample) < NEIGHBOR_COUNT) {
-        clocksWithShortWindow.add(clock);
+    for (Handover link : getClockState(span.clock()).index.listLastLinks()) {
+      if (isUsableExit(span, link) && leavesStoppedClock(link, MIN_CONTINUATION_MICROS)) {
+        return link;
       }
     }
-    Deque<ClockSample> origins = new ArrayDeque<>();
-    List<Handover> exits = new ArrayList<>();
-    for (ClockSample sample : clock.neighbors) {
-      if (ClockId.of(sample).equals(span.clock())) {
-        origins.addLast(sample);
-        continue;
-      }
-      for (ClockSample origin : origins.reversed()) {
-        if (getRemainingMicros(sample) <= getRemainingMicros(origin) + MIN_CONTINUATION_MICROS) {
-          break;
-        }
-        Handover exit = new Handover(origin, sample);
-        if (isUsableExit(span, exit)) {
-          exits.add(exit);
-          origins.clear();
-          break;
-        }
-      }
-    }
-    return exits.stream().max(EXIT_ORDER).orElse(null);
+    return null;
   }
 
   /**
@@ -217,7 +234,10 @@ public final class TimelineBuilder {
   private @Nullable Handover findRelayedExit(Timeline.Span span, boolean complete) {
     List<Handover> exits =
         getClockState(span.clock()).relayedHandovers.stream()
-            .filter(exit -> isUsableExit(span, exit) && leavesStoppedClock(exit, complete))
+            .filter(
+                exit ->
+                    isUsableExit(span, exit)
+                        && leavesStoppedClock(exit, complete ? 0 : UNSETTLED_MICROS))
             .toList();
     return exits.stream()
         .map(Handover::to)
@@ -227,13 +247,11 @@ public final class TimelineBuilder {
         .orElse(null);
   }
 
-  /**
-   * A recorder also relays old readings of clocks that still run, which must not end their span.
-   */
-  private boolean leavesStoppedClock(Handover exit, boolean complete) {
+  /** Links and relayed handovers also start at old readings of clocks that still run. */
+  private boolean leavesStoppedClock(Handover exit, long minContinuationMicros) {
     long skippedMicros = getRemainingMicros(exit.from());
     return skippedMicros < UNSETTLED_MICROS
-        && getRemainingMicros(exit.to()) > skippedMicros + (complete ? 0 : UNSETTLED_MICROS);
+        && getRemainingMicros(exit.to()) > skippedMicros + minContinuationMicros;
   }
 
   private static boolean isUsableExit(Timeline.Span span, Handover exit) {
@@ -245,13 +263,13 @@ public final class TimelineBuilder {
         && isInRange(exit.to().reading());
   }
 
-  private static boolean isInRange(long value) {
+  static boolean isInRange(long value) {
     return -MAX_MAGNITUDE < value && value < MAX_MAGNITUDE;
   }
 
   /** Returns how far the clock of {@code sample} is known to have run after it. */
   private long getRemainingMicros(ClockSample sample) {
-    return getClockState(ClockId.of(sample)).getLastReading() - sample.reading();
+    return getClockState(ClockId.of(sample)).lastReading - sample.reading();
   }
 
   private ClockState getClockState(ClockId clock) {

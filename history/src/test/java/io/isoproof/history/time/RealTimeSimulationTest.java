@@ -169,6 +169,33 @@ class RealTimeSimulationTest {
     assertThatFirstPrecedesLast(run);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, pause", "1, pause", "2, pause", "0, kill", "1, kill", "2, kill"})
+  void ordersTheAbsenceOfARecorderThatReturnsWithoutARecordedHandover(
+      int recorder, String workerFault) throws IOException {
+    SimulatedRun run = new SimulatedRun(4, 1, 3, false);
+    run.advanceMillis(1_000);
+    run.pauseRecorder(recorder, 6_000);
+    if (workerFault.equals("pause")) {
+      run.pauseProcess(0, 2_000);
+    } else {
+      run.killProcess(0);
+      run.startProcess();
+    }
+    run.advanceMillis(8_000);
+    run.finishRun();
+
+    try (RunHistory history = writeAndOpen(run, 0)) {
+      List<Interval> intervals =
+          getIntervals(run, TimedRow.readRows(history)).stream()
+              .filter(interval -> interval.trueStart() > 3_100_000 || interval.trueEnd() < 900_000)
+              .toList();
+      assertThat(intervals).hasSizeGreaterThan(500);
+      assertThat(countFalseOrders(intervals)).isZero();
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
+    }
+  }
+
   @Test
   void goesOnWhenAllRecordersRestartAfterAnOutage() throws IOException {
     SimulatedRun run = new SimulatedRun(4, 2, 3, false);

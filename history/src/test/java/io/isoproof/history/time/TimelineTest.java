@@ -62,9 +62,10 @@ class TimelineTest {
   }
 
   private static Timeline buildTimeline(Handover... handovers) {
-    TimelineBuilder builder = new TimelineBuilder((_, _) -> List.of());
+    TimelineBuilder builder = new TimelineBuilder();
     builder.addSegment(
-        0, new SegmentSummary(0, 0, List.of(), LongList.of(), FROM, List.of(), List.of(handovers)));
+        new SegmentSummary(0, 0, List.of(), LongList.of(), FROM, List.of(), List.of(handovers)),
+        _ -> List.of());
     return builder.buildTimeline(true);
   }
 

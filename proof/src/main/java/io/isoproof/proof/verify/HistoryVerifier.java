@@ -2,6 +2,7 @@ package io.isoproof.proof.verify;
 
 import static io.isoproof.proof.verify.Requirements.requireThat;
 
+import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
@@ -90,9 +91,11 @@ public final class HistoryVerifier {
     for (ClockWitness witness : proof.clockWitnesses()) {
       requireThat(
           history
-              .findClockEvidence(
-                  historyRank.applyAsLong(witness.from()), historyRank.applyAsLong(witness.to()))
-              .isPresent(),
+                  .findClockEvidence(
+                      historyRank.applyAsLong(witness.from()),
+                      historyRank.applyAsLong(witness.to()))
+                  .isPresent()
+              || isRecordedChain(witness.evidence()),
           "the history does not order transaction %s before %s in real time",
           witness.from(),
           witness.to());
@@ -107,6 +110,13 @@ public final class HistoryVerifier {
             edge.to());
       }
     }
+  }
+
+  /** A chain of recorded messages proves its order even if the timeline uses other clocks. */
+  private boolean isRecordedChain(ClockEvidence evidence) {
+    return evidence instanceof ClockEvidence.MessageChain(var samples)
+        && !samples.isEmpty()
+        && samples.stream().allMatch(history::containsClockSample);
   }
 
   /** A proof quotes only whether a transaction is in the sweep, where some reads may lag. */

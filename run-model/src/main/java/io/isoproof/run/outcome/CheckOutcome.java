@@ -49,7 +49,10 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
                 .toList()
             : Stream.concat(
                     run.listFindings(log).stream(),
-                    findMissingSeal(log).map(Finding::createUnknown).stream())
+                    findMissingSeal(log)
+                        .or(() -> findMissingProof(result, log))
+                        .map(Finding::createUnknown)
+                        .stream())
                 .toList();
     RunOutcome.Kind kind =
         result.verdict() == Verdict.UNKNOWN
@@ -83,6 +86,20 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
         .or(() -> findMissingSeal(log))
         .map(ControlRecord.DurabilityUndecided::new)
         .or(log::findUndecidedDurability);
+  }
+
+  /** Only the checker that proved a real-time anomaly keeps it after the timeline has changed. */
+  private static Optional<String> findMissingProof(CheckResult result, RunLog log) {
+    if (!result.proofs().isEmpty()) {
+      return Optional.empty();
+    }
+    return result.models().stream()
+        .flatMap(model -> model.getForbiddenAnomalies().stream())
+        .filter(type -> log.getAnnouncedAnomalyTypes().contains(type.toString()))
+        .findFirst()
+        .map(
+            "A live checker proved %s during the run, but this check has no proof of it."
+                ::formatted);
   }
 
   private static Optional<String> findMissingSeal(RunLog log) {

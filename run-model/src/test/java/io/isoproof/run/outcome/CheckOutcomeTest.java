@@ -198,6 +198,27 @@ class CheckOutcomeTest {
         .isEqualTo(RunOutcome.Kind.UNKNOWN);
   }
 
+  @ParameterizedTest
+  @CsvSource({"STRICT_SERIALIZABLE, UNKNOWN", "SERIALIZABLE, VALID"})
+  void announcedAnomalyWithoutAProofPassesOnlyModelsThatPermitIt(
+      ConsistencyModel model, RunOutcome.Kind expected) {
+    LoggedRun run =
+        new LoggedRun().addRecord(new ControlRecord.AnomalyAnnounced(0, "G-single-item-realtime"));
+    CheckResult result =
+        new CheckResult(
+            Verdict.VALID,
+            "Checked.",
+            List.of(model),
+            Map.of(),
+            Map.of(),
+            null,
+            Map.of(),
+            List.of(),
+            null);
+
+    assertThat(CheckOutcome.decideOutcome(result, run.createLog()).kind()).isEqualTo(expected);
+  }
+
   @Test
   void unfinishedRereadsProveNoAbsenceOfLossAndDiscardNoProof() {
     LoggedRun run = new LoggedRun();

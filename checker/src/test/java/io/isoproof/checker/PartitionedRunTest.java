@@ -1,0 +1,167 @@
+package io.isoproof.checker;
+
+import static io.isoproof.checker.Histories.ALL_MODELS;
+import static io.isoproof.checker.Histories.MINIMAL_TUNING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.history.ClockEvidence;
+import io.isoproof.history.ClockSample;
+import io.isoproof.history.run.StreamedHistory;
+import io.isoproof.proof.ClockWitness;
+import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.proof.Proof;
+import io.isoproof.proof.verify.HistoryVerifier;
+import io.isoproof.proof.verify.ProofVerifier;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Stale reads during a partition of the worker processes and the recorders, which later heals. */
+class PartitionedRunTest {
+  private StreamedHistory history;
+  private PartitionedRun run;
+
+  @BeforeEach
+  void createRun(@TempDir Path directory) {
+    history = new StreamedHistory(directory);
+    run = new PartitionedRun(history);
+  }
+
+  @AfterEach
+  void closeHistory() {
+    history.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"012, 0, 12", "012, 1, 02", "01234, 01, 234", "01234, 34, 012"})
+  void provesAStaleReadOnTheMajoritySide(String all, String minority, String majority) {
+    run.sampleClocks(2_000, all, all);
+    run.sampleClocks(3_000, minority, majority);
+    run.recordStaleRead(1, minority, majority);
+    run.sampleClocks(3_000, minority, majority);
+    run.sampleClocks(5_000, all, all);
+    run.finishRun();
+
+    confirmFirstProof(Checker.check(history, ALL_MODELS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"012, 0, 12", "012, 1, 02", "01234, 01, 234", "01234, 34, 012", "012, '', 12"})
+  void provesAStaleReadOfTheProcessThatReplacesAnIsolatedOne(
+      String all, String minority, String majority) {
+    run.sampleClocks(2_000, all);
+    run.sampleClocks(2_000, minority);
+    run.sampleClocks(10_000, minority, majority);
+    run.recordStaleRead(1, minority, majority);
+    run.sampleClocks(10_000, minority, majority);
+    run.sampleClocks(1_000, all, all);
+    run.sampleClocks(5_000, "", all);
+    run.finishRun();
+
+    confirmFirstProof(Checker.check(history, ALL_MODELS));
+  }
+
+  @Test
+  void processThatStallsThroughoutThePartitionDoesNotMoveTheTimeline() {
+    run.sampleClocks(2_000, "012", "012", "012");
+    run.sampleClocks(3_000, "2", "01", "");
+    run.recordStaleRead(1, "2", "01", "");
+    run.sampleClocks(3_000, "2", "01", "");
+    run.sampleClocks(5_000, "012", "012", "210");
+    run.finishRun();
+
+    confirmFirstProof(Checker.check(history, ALL_MODELS));
+  }
+
+  @Test
+  void liveCheckKeepsAProofWhoseOrderTheFinalTimelineLacks() throws InterruptedException {
+    CheckResult result = followRunWhoseTimelineChangesSides();
+
+    confirmFirstProof(result);
+    assertThat(result.modelVerdicts())
+        .containsEntry(ConsistencyModel.STRICT_SERIALIZABLE, Verdict.INVALID)
+        .containsEntry(ConsistencyModel.SERIALIZABLE, Verdict.VALID);
+  }
+
+  @Test
+  void historyDoesNotConfirmAChainWithAnAlteredSample() throws InterruptedException {
+    Proof proof = confirmFirstProof(followRunWhoseTimelineChangesSides());
+    ClockWitness witness = proof.clockWitnesses().getFirst();
+    List<ClockSample> samples =
+        new ArrayList<>(((ClockEvidence.MessageChain) witness.evidence()).samples());
+    ClockSample last = samples.removeLast();
+    samples.add(
+        new ClockSample(
+            last.stream(),
+            last.recorder(),
+            last.incarnation(),
+            last.sendStamp(),
+            last.reading() + 1,
+            last.receiveStamp()));
+    Proof altered =
+        new Proof(
+            proof.type(),
+            proof.claim(),
+            proof.transactions(),
+            proof.commitWitnesses(),
+            List.of(
+                new ClockWitness(
+                    witness.from(), witness.to(), new ClockEvidence.MessageChain(samples))));
+
+    ProofVerifier.verifyProof(altered);
+    assertThatThrownBy(() -> new HistoryVerifier(history).confirmProof(altered))
+        .hasMessageContaining("does not order");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void provesAStaleReadOnTheMinoritySide() {
+    run.sampleClocks(2_000, "012", "012");
+    run.sampleClocks(500, "0", "12");
+    run.recordStaleRead(0, "0", "12");
+    run.sampleClocks(5_000, "0", "12");
+    run.sampleClocks(5_000, "012", "012");
+    run.finishRun();
+
+    confirmFirstProof(Checker.check(history, ALL_MODELS));
+  }
+
+  /** Three isolated streams, whose batches arrive last, have more weight than stream 0. */
+  private CheckResult followRunWhoseTimelineChangesSides() throws InterruptedException {
+    String[] connected = {"012", "012", "012", "012"};
+    String[] partitioned = {"01", "2", "2", "2"};
+    List<Proof> announced = new ArrayList<>();
+    try (LiveCheck check =
+        new LiveCheck(history, ALL_MODELS.withAnomalyListener(announced::add), MINIMAL_TUNING)) {
+      run.sampleClocks(2_000, connected);
+      for (int step = 0; step < 10; step++) {
+        run.sampleClocks(500, partitioned);
+        run.recordStaleRead(0, partitioned);
+        run.sampleClocks(500, partitioned);
+        run.deliverBatch(0);
+        var _ = check.analyzeNewBlocks();
+      }
+      assertThat(announced).isNotEmpty();
+      run.sampleClocks(5_000, connected);
+      run.finishRun();
+      assertThat(history.findClockEvidence(0, 1)).isEmpty();
+      return check.awaitResult();
+    }
+  }
+
+  private Proof confirmFirstProof(CheckResult result) {
+    assertThat(result.verdict()).isEqualTo(Verdict.INVALID);
+    Proof proof = result.proofs().values().iterator().next().getFirst();
+    ProofVerifier.verifyProof(proof);
+    new HistoryVerifier(history).confirmProof(proof);
+    return proof;
+  }
+}
