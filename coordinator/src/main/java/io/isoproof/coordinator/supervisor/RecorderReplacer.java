@@ -57,6 +57,9 @@ final class RecorderReplacer {
   /** When each recorder was placed, or was last seen not to be failing, by the running clock. */
   private final long[] workingMillis;
 
+  /** When each recorder was last seen active, or this coordinator started, by the running clock. */
+  private final long[] activeMillis;
+
   private final Set<Location> locationsWithoutSpare = new HashSet<>();
   private final Throttle stopThrottle;
 
@@ -75,6 +78,7 @@ final class RecorderReplacer {
     this.hasPredecessor = hasPredecessor;
     workingMillis = new long[getLocations().size()];
     Arrays.fill(workingMillis, context.loop().getRunningMillis());
+    activeMillis = workingMillis.clone();
     stopThrottle = context.createThrottle(STOP_TIMEOUT);
   }
 
@@ -105,6 +109,9 @@ final class RecorderReplacer {
             statuses, status -> RecorderSupervisor.isActive(status) && !isGuest(status.index()));
     watchdog.processStatuses(statuses);
     long nowMillis = context.loop().getRunningMillis();
+    statuses.stream()
+        .filter(RecorderSupervisor::isActive)
+        .forEach(status -> activeMillis[status.index()] = nowMillis);
     boolean firstStart = isFirstStart(statuses);
     for (RecorderStatus status : statuses) {
       if (!isFailing(status, statuses, firstStart)) {
@@ -112,7 +119,9 @@ final class RecorderReplacer {
       } else if (nowMillis - workingMillis[status.index()]
               > context.getTimeouts().agent().toMillis()
           && nowMillis >= nextProposalMillis
-          && (firstStart || isReplacementUseful(status.index(), statuses))
+          && (firstStart
+              || (isReplacementUseful(status.index(), statuses)
+                  && !isDiskAwaited(status.index(), statuses)))
           && replaceRecorder(status.index(), statuses, firstStart)) {
         return; // The statuses still count the disk that was given up.
       }
@@ -187,6 +196,22 @@ final class RecorderReplacer {
   private static boolean isReplacementUseful(int index, List<RecorderStatus> statuses) {
     return isMajority(statuses, status -> status.index() != index && status.complete())
         && !isMajority(statuses, status -> RecorderSupervisor.isActive(status) && status.sealed());
+  }
+
+  /**
+   * Only an active recorder has proven that its disk is not an old copy. Unless a majority of the
+   * others is active, recorder {@code index} may have the only copy of recorded batches. It is then
+   * awaited until twice {@code timeouts.agent} remains of {@code timeouts.recorder-majority}, in
+   * which a replacement can start.
+   */
+  private boolean isDiskAwaited(int index, List<RecorderStatus> statuses) {
+    Duration timeout =
+        context
+            .getTimeouts()
+            .recorderMajority()
+            .minus(context.getTimeouts().agent().multipliedBy(2));
+    return !isMajority(statuses, peer -> peer.index() != index && RecorderSupervisor.isActive(peer))
+        && context.loop().getRunningMillis() - activeMillis[index] < timeout.toMillis();
   }
 
   private static boolean isMajority(

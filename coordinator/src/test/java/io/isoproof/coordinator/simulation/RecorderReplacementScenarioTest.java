@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recorders that stop answering, in a simulated fleet run of 120 s with a standby. */
 class RecorderReplacementScenarioTest {
@@ -59,6 +61,32 @@ class RecorderReplacementScenarioTest {
     run.scheduleInPhase(RunPhase.RUNNING, 100_000, () -> getRecorder("r2").killProcess());
 
     awaitValidOutcome(run);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"r2", "r2 r3"})
+  void intactDiskIsAwaitedWhileARestartedPeerMayHaveAnOldOne(String restartedNames) {
+    verifyThatIntactDiskIsKept(25_000, restartedNames.split(" ", -1));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void intactDiskIsKeptAfterALongOutageWhileARestartedPeerMayHaveAnOldOne() {
+    verifyThatIntactDiskIsKept(40_000, "r2", "r3");
+  }
+
+  /** The machine of r1 is off for {@code outageMillis}, and other recorders restart meanwhile. */
+  private void verifyThatIntactDiskIsKept(int outageMillis, String... restartedNames) {
+    SimulatedRun run = startRun(1);
+    new FailureInjector(run)
+        .scheduleMachineFailure(110_000, "recorder-1", FailureKind.CRASH, outageMillis);
+    for (String name : restartedNames) {
+      run.scheduleInPhase(RunPhase.RUNNING, 110_500, () -> getRecorder(name).killProcess());
+    }
+
+    awaitValidOutcome(run);
+
+    assertThat(run.readLog().getRecorderReplacements()).isEmpty();
   }
 
   static IntStream listIsolationOffsetMillis() {
