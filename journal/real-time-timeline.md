@@ -4,8 +4,7 @@
 
 The checker needs two numbers for a transaction, so that real time is a linear number of edges.
 Readings are comparable only within one recorder incarnation, any recorder may die, and any clock may
-drift, step or freeze. The result should be the same from every copy, and opening a run cannot read
-all samples.
+drift, step or freeze. The result should be the same from every copy.
 
 ## Options
 
@@ -65,8 +64,8 @@ at the median and 59 ms at the 99th percentile. All three copies gave the same t
 - A live block was published 2.5 s after its last sample, but a handover could take 3 s to apply.
   Some rows got no latest end. The delay is now derived from the other two constants.
 - Where no handover was recorded, the reader searched the neighbouring segments for a link. In 50 of
-  1,000 seeds, two copies then gave different, though sound, times. It now searches a fixed number of
-  samples around the clock's last one, and all 1,000 agree.
+  1,000 seeds, two copies then gave different, though sound, times. It now derives links from each
+  stream's samples in order, which also serves [partitions](BUG-returning-recorder-erases-real-time-order.md).
 - A live reader cannot wait for a worker that is paused, because it may be dead. Holding back only
   that stream would mean encoding segments again. The reader publishes the block, and reports at the
   end whether a cold reading would differ.

@@ -16,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a reader needs to order a segment, rank its rows and build the timeline, without reading its
+ * What a reader needs to order a segment, rank its rows and find its clocks, without reading its
  * sections.
  *
  * @param rowCount the number of completions

@@ -17,6 +17,12 @@ final class StreamIndexer {
   /** The stream reaches a clock for this long after a sample of it. */
   private static final long REACHABLE_MICROS = 500_000;
 
+  /**
+   * A clock starts no link once the stream has this many later samples of other clocks. A path
+   * through those clocks orders more.
+   */
+  private static final int MAX_SKIPPED_SAMPLE_COUNT = 64;
+
   /** Bounds the number of pairs if a malformed history has more recorders than any run. */
   private static final int MAX_CLOCK_COUNT = 32;
 
@@ -29,6 +35,9 @@ final class StreamIndexer {
     final ClockIndex index;
     final List<ClockPair> incomingPairs = new ArrayList<>();
     ClockSample lastSample;
+
+    /** The number of the stream's samples after {@code lastSample}. */
+    long laterSampleCount;
 
     /** The weight that {@code index} lacks in the bucket of {@code lastSample}. */
     long pendingWeight;
@@ -43,9 +52,12 @@ final class StreamIndexer {
         flushWeight();
       }
       lastSample = sample;
+      laterSampleCount = 0;
       pendingWeight++;
       for (ClockPair pair : incomingPairs) {
-        pair.addTargetSample(sample);
+        if (pair.origin.laterSampleCount++ < MAX_SKIPPED_SAMPLE_COUNT) {
+          pair.addTargetSample(sample);
+        }
         if (sample.receiveStamp() - pair.origin.lastSample.receiveStamp() < REACHABLE_MICROS) {
           pendingWeight++;
         }

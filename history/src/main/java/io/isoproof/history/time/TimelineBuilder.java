@@ -128,14 +128,12 @@ public final class TimelineBuilder {
     Handover exit =
         findDefaultExit(
             span,
-            recorded ->
-                !hasMoreWeight(
-                    recorded.from(), span, recorded.from().reading(), recorded, complete),
+            recorded -> !hasMoreWeight(recorded.from(), recorded.from(), span, recorded, complete),
             complete);
     for (Handover link : getClockState(span.clock()).index.listLastLinks()) {
       if (isUsableExit(span, link)
           && (exit == null || link.from().reading() <= exit.from().reading())
-          && hasMoreWeight(link.to(), span, link.from().reading(), exit, complete)) {
+          && hasMoreWeight(link.from(), link.to(), span, exit, complete)) {
         exit = link;
       }
     }
@@ -144,28 +142,30 @@ public final class TimelineBuilder {
 
   /**
    * Returns whether the clock of {@code alternative} has more weight after that sample than the
-   * timeline has after {@code startReading}, until the timeline next has a link to that clock. The
+   * timeline has after {@code origin}, until the timeline next has a link to that clock. The
    * timeline leaves {@code firstSpan} at {@code firstExit}, and later spans at their default exits.
    */
   private boolean hasMoreWeight(
+      ClockSample origin,
       ClockSample alternative,
       Timeline.Span firstSpan,
-      long startReading,
       @Nullable Handover firstExit,
       boolean complete) {
     ClockId target = ClockId.of(alternative);
     long remainingMicros = getRemainingMicros(alternative);
     long endReading = getClockState(target).lastReading;
-    long elapsedMicros = 0;
+    // Counted from the alternative's reading, which can be much later than the origin's.
+    long elapsedMicros =
+        Math.clamp(origin.sendStamp() - alternative.receiveStamp(), -MAX_MAGNITUDE, 0);
     long timelineWeight = 0;
     Timeline.Span span = firstSpan;
     Handover exit = firstExit;
-    long low = startReading;
+    long low = origin.reading();
     while (elapsedMicros < remainingMicros) {
       ClockIndex index = getClockState(span.clock()).index;
       long high = exit == null ? MAX_MAGNITUDE : exit.from().reading();
       LinkRange range = index.findNextRange(low, target, alternative.reading());
-      if (range != null && range.firstOriginReading() <= high + LinkRange.MAX_GAP_MICROS) {
+      if (range != null && range.firstOriginReading() <= high) {
         timelineWeight += index.sumWeights(low, range.firstOriginReading(), Long.MAX_VALUE);
         endReading = Math.max(range.firstTargetReading(), alternative.reading() + elapsedMicros);
         break;

@@ -196,6 +196,23 @@ class RealTimeSimulationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void ordersTheOutageOfARecorderThatRestartsMuchLater(int recorder) throws IOException {
+    SimulatedRun run = new SimulatedRun(3, 4, 3, false);
+    run.advanceMillis(700);
+    run.killRecorder(recorder);
+    run.advanceMillis(4_000);
+    run.restartRecorder(recorder);
+    run.advanceMillis(5_000);
+    run.finishRun();
+
+    try (RunHistory history = writeAndOpen(run, 0)) {
+      assertThat(countMissedOrders(getIntervals(run, TimedRow.readRows(history)), STALENESS_MICROS))
+          .isZero();
+    }
+  }
+
   @Test
   void goesOnWhenAllRecordersRestartAfterAnOutage() throws IOException {
     SimulatedRun run = new SimulatedRun(4, 2, 3, false);
