@@ -20,7 +20,7 @@ The final check then dropped the announced proof, and nothing compared the verdi
 
 **Cost.** Opening a history now reads the clock samples of every segment, on one thread. For 9.9 million samples, which 1,000 processes record in 33 s, that took 1.2 s of CPU time instead of 0.07 s (the last of three openings on a loaded machine).
 
-**What failed.** The first version passed every test, but followed a link from a dead clock to a recorder that started seconds later, and skipped the time between. Counting the unordered transactions of the old and the new reader in 300 simulated runs showed it. The totals are now 162,014 and 161,761, with no false order. Seven of those runs have lost order for more than five transactions: at most 63 with true clock rates, and 483 where all clocks step and freeze.
+**What failed.** The first version passed every test, but followed a link from a dead clock to a recorder that started seconds later, and skipped the time between. Counting the unordered transactions of the old and the new reader in 300 simulated runs showed it. The totals are now 162,014 and 161,148, with no false order. Seven of those runs have lost order for more than five transactions: at most 63 with true clock rates, and 483 where all clocks step and freeze.
 
 **Remaining limit.** [One side of a partition has no order](BUG-timeline-orders-one-side-of-a-partition.md).
 

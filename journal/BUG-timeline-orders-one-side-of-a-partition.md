@@ -2,7 +2,7 @@
 
 **Found by** the developer who fixed [the loss of all order in a partition](BUG-returning-recorder-erases-real-time-order.md), in a unit test.
 
-**How it shows.** A worker process that reaches only a minority of the recorders still runs its lookahead. A stale read among those transactions passes, although recorded messages prove it. The same holds for any process that cannot reach the recorder of the current span.
+**How it shows.** A worker process that reaches only a minority of the recorders still runs its lookahead. A stale read among those transactions passes, although recorded messages prove it. The same holds whenever no recorder is reachable from all processes. Neither the outcome nor the reported clock-skew bound shows the missing order.
 
 If a live checker has proven such an anomaly on an earlier timeline, the run exits with 1. A later `isoproof check`, or a checker that was restarted, exits with 2, and the export passes.
 

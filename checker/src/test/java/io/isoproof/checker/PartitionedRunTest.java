@@ -15,6 +15,7 @@ import io.isoproof.proof.verify.HistoryVerifier;
 import io.isoproof.proof.verify.ProofVerifier;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +65,24 @@ class PartitionedRunTest {
     run.sampleClocks(10_000, minority, majority);
     run.sampleClocks(1_000, all, all);
     run.sampleClocks(5_000, "", all);
+    run.finishRun();
+
+    confirmFirstProof(Checker.check(history, ALL_MODELS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12", "02", "01"})
+  void provesAStaleReadOfAProcessThatNeverReachesOneRecorder(String reachable) {
+    String[] recordersByStream = new String[10];
+    Arrays.fill(recordersByStream, "012");
+    recordersByStream[9] = reachable;
+    run.sampleClocks(5_000, recordersByStream);
+    // Stream 0 records handovers to the recorder that stream 9 cannot reach.
+    recordersByStream[0] = "012".replaceAll("[" + reachable + "]", "");
+    run.sampleClocks(200, recordersByStream);
+    recordersByStream[0] = "012";
+    run.recordStaleRead(9, recordersByStream);
+    run.sampleClocks(3_000, recordersByStream);
     run.finishRun();
 
     confirmFirstProof(Checker.check(history, ALL_MODELS));

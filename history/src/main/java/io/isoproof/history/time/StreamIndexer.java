@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the links and the weights of one stream's samples to each {@link ClockIndex}. A sample's
- * weight is the number of clocks that the stream reaches, so that the majority side of a partition
+ * weight is the number of recorders that the stream reaches, so that the majority side of a partition
  * has more weight at equal sample rates. One thread owns an instance.
  */
 final class StreamIndexer {
@@ -42,6 +42,9 @@ final class StreamIndexer {
     /** The weight that {@code index} lacks in the bucket of {@code lastSample}. */
     long pendingWeight;
 
+    /** The recorders that the stream reached at each of the samples of {@code pendingWeight}. */
+    int pendingRecorderMask = -1;
+
     SampledClock(ClockIndex index, ClockSample firstSample) {
       this.index = index;
       lastSample = firstSample;
@@ -53,19 +56,22 @@ final class StreamIndexer {
       }
       lastSample = sample;
       laterSampleCount = 0;
-      pendingWeight++;
+      int recorderMask = 1 << sample.recorder();
       for (ClockPair pair : incomingPairs) {
         if (pair.origin.laterSampleCount++ < MAX_SKIPPED_SAMPLE_COUNT) {
           pair.addTargetSample(sample);
         }
         if (sample.receiveStamp() - pair.origin.lastSample.receiveStamp() < REACHABLE_MICROS) {
-          pendingWeight++;
+          recorderMask |= 1 << pair.origin.lastSample.recorder();
         }
       }
+      pendingWeight += Integer.bitCount(recorderMask);
+      pendingRecorderMask &= recorderMask;
     }
 
     void flushWeight() {
-      index.addWeight(ClockIndex.getBucket(lastSample.reading()), pendingWeight);
+      index.addSamples(ClockIndex.getBucket(lastSample.reading()), pendingWeight, pendingRecorderMask);
+      pendingRecorderMask = -1;
       pendingWeight = 0;
     }
   }
@@ -83,6 +89,7 @@ final class StreamIndexer {
 
     long firstOriginReading;
     long firstTargetReading;
+    long lastLinkedPeriod = Long.MIN_VALUE;
 
     ClockPair(SampledClock origin) {
       this.origin = origin;
@@ -105,7 +112,13 @@ final class StreamIndexer {
       if (!link.isOrdered()) {
         return false;
       }
-      long originReading = from.reading() + (to.receiveStamp() - from.sendStamp());
+      long durationMicros = to.receiveStamp() - from.sendStamp();
+      long period = ClockIndex.getPeriod(from.reading());
+      if (period != lastLinkedPeriod && durationMicros < REACHABLE_MICROS) {
+        origin.index.addPeriodicLink(link);
+        lastLinkedPeriod = period;
+      }
+      long originReading = from.reading() + durationMicros;
       if (pendingLink == null
           || to.reading() - pendingLink.to().reading() > LinkRange.MAX_GAP_MICROS) {
         flushLinks();

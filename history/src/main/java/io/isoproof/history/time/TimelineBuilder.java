@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the spans of a {@link Timeline}. The timeline starts on the clock of the lowest stream's
- * first sample, and by default leaves a clock at the first handover from it. Where it has no link
+ * first sample, and by default leaves a clock at the first handover from it. It avoids a clock that only some streams reach. Where it has no link
  * to some clock for a while, as in a partition, it can order only one side, and takes the one whose
  * samples have more weight. These choices depend on the streams' contents, not on where segments
  * begin and end. None affects soundness, which {@link #isUsableExit} ensures. One thread owns an
@@ -128,9 +128,16 @@ public final class TimelineBuilder {
     Handover exit =
         findDefaultExit(
             span,
-            recorded -> !hasMoreWeight(recorded.from(), recorded.from(), span, recorded, complete),
+            recorded -> !servesMoreStreams(recorded.from(), recorded.to()) && !hasMoreWeight(recorded.from(), recorded.from(), span, recorded, complete),
             complete);
-    for (Handover link : getClockState(span.clock()).index.listLastLinks()) {
+    ClockIndex index = getClockState(span.clock()).index;
+    exit =
+        index
+            .streamPeriodicLinks(span.low(), exit == null ? MAX_MAGNITUDE : exit.from().reading())
+            .filter(link -> isUsableExit(span, link) && servesMoreStreams(link.to(), link.from()))
+            .findFirst()
+            .orElse(exit);
+    for (Handover link : index.listLastLinks()) {
       if (isUsableExit(span, link)
           && (exit == null || link.from().reading() <= exit.from().reading())
           && hasMoreWeight(link.from(), link.to(), span, exit, complete)) {
@@ -138,6 +145,19 @@ public final class TimelineBuilder {
       }
     }
     return exit;
+  }
+
+  /**
+   * Returns whether, after two samples of about the same time, the streams that reach the clock of
+   * {@code sample} are a strict superset of those that reach the clock of {@code other}.
+   */
+  private boolean servesMoreStreams(ClockSample sample, ClockSample other) {
+    return getReachability(sample, other.recorder()) == ClockIndex.Reachability.NOT_ALL_STREAMS
+        && getReachability(other, sample.recorder()) == ClockIndex.Reachability.ALL_STREAMS;
+  }
+
+  private ClockIndex.Reachability getReachability(ClockSample sample, int recorder) {
+    return getClockState(ClockId.of(sample)).index.getReachability(sample.reading(), recorder);
   }
 
   /**
@@ -229,7 +249,7 @@ public final class TimelineBuilder {
 
   /**
    * Returns a link through a recorder's disk, which is the only kind if all workers and all
-   * recorders died together. The lowest stream started first, so it selects the next clock.
+   * recorders died together. The lowest stream started first, so its earliest reply selects the next clock.
    */
   private @Nullable Handover findRelayedExit(Timeline.Span span, boolean complete) {
     List<Handover> exits =
@@ -241,7 +261,7 @@ public final class TimelineBuilder {
             .toList();
     return exits.stream()
         .map(Handover::to)
-        .min(Comparator.comparingInt(ClockSample::stream).thenComparingInt(ClockSample::recorder))
+        .min(Comparator.comparingInt(ClockSample::stream).thenComparingLong(ClockSample::receiveStamp).thenComparingInt(ClockSample::recorder))
         .flatMap(
             next -> exits.stream().filter(exit -> exit.to().hasSameClock(next)).min(RELAY_ORDER))
         .orElse(null);

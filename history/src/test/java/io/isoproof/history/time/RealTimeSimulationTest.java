@@ -208,8 +208,11 @@ class RealTimeSimulationTest {
     run.finishRun();
 
     try (RunHistory history = writeAndOpen(run, 0)) {
-      assertThat(countMissedOrders(getIntervals(run, TimedRow.readRows(history)), STALENESS_MICROS))
-          .isZero();
+      List<Interval> intervals = getIntervals(run, TimedRow.readRows(history));
+      // The recorded handover at 700 ms widens the intervals that cross it.
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS + 25_000)).isZero();
+      intervals.removeIf(interval -> interval.trueStart() < 700_000);
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
     }
   }
 
@@ -240,6 +243,26 @@ class RealTimeSimulationTest {
           getIntervals(run, TimedRow.readRows(history)).stream()
               .filter(interval -> interval.trueStart() % 1_000_000 > STALENESS_MICROS)
               .filter(interval -> interval.trueEnd() % 1_000_000 < 800_000 - STALENESS_MICROS)
+              .toList();
+      assertThat(intervals).hasSizeGreaterThan(500);
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void doesNotWaitForALateRecorderAfterAnOutageOfAllProcesses(int recorder) throws IOException {
+    SimulatedRun run = new SimulatedRun(5, 2, 3, false);
+    run.advanceMillis(800);
+    run.restartAllProcesses(200, 2);
+    run.pauseRecorder(recorder, 4_000);
+    run.advanceMillis(6_000);
+    run.finishRun();
+
+    try (RunHistory history = writeAndOpen(run, 0)) {
+      List<Interval> intervals =
+          getIntervals(run, TimedRow.readRows(history)).stream()
+              .filter(interval -> interval.trueStart() > 1_100_000 || interval.trueEnd() < 700_000)
               .toList();
       assertThat(intervals).hasSizeGreaterThan(500);
       assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
