@@ -2,18 +2,18 @@ package io.isoproof.history.time;
 
 import io.isoproof.history.batch.ClockId;
 import io.isoproof.history.batch.Handover;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.LongIterator;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,8 @@ final class ClockIndex {
 
   void addSamples(long bucket, long weight, int recorderMask) {
     weightsByBucket.addTo(bucket, weight);
-    recorderMasksByBucket.put(bucket, recorderMasksByBucket.getOrDefault(bucket, -1) & recorderMask);
+    recorderMasksByBucket.put(
+        bucket, recorderMasksByBucket.getOrDefault(bucket, -1) & recorderMask);
   }
 
   void addPeriodicLink(Handover added) {
@@ -80,7 +81,9 @@ final class ClockIndex {
     }
   }
 
-  /** Returns the periodic links whose origin readings are in {@code (low, high)}, earliest first. */
+  /**
+   * Returns the periodic links whose origin readings are in {@code (low, high)}, earliest first.
+   */
   Stream<Handover> streamPeriodicLinks(long low, long high) {
     return linksByPeriod.subMap(getPeriod(low), true, getPeriod(high), true).values().stream()
         .flatMap(List::stream)

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the links and the weights of one stream's samples to each {@link ClockIndex}. A sample's
- * weight is the number of recorders that the stream reaches, so that the majority side of a partition
- * has more weight at equal sample rates. One thread owns an instance.
+ * weight is the number of recorders that the stream reaches, so that the majority side of a
+ * partition has more weight at equal sample rates. One thread owns an instance.
  */
 final class StreamIndexer {
   /** The stream reaches a clock for this long after a sample of it. */
@@ -70,7 +70,8 @@ final class StreamIndexer {
     }
 
     void flushWeight() {
-      index.addSamples(ClockIndex.getBucket(lastSample.reading()), pendingWeight, pendingRecorderMask);
+      index.addSamples(
+          ClockIndex.getBucket(lastSample.reading()), pendingWeight, pendingRecorderMask);
       pendingRecorderMask = -1;
       pendingWeight = 0;
     }

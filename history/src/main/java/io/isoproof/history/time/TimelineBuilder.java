@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the spans of a {@link Timeline}. The timeline starts on the clock of the lowest stream's
- * first sample, and by default leaves a clock at the first handover from it. It avoids a clock that only some streams reach. Where it has no link
- * to some clock for a while, as in a partition, it can order only one side, and takes the one whose
- * samples have more weight. These choices depend on the streams' contents, not on where segments
- * begin and end. None affects soundness, which {@link #isUsableExit} ensures. One thread owns an
- * instance.
+ * first sample, and by default leaves a clock at the first handover from it. It avoids a clock that
+ * only some streams reach. Where it has no link to some clock for a while, as in a partition, it
+ * can order only one side, and takes the one whose samples have more weight. These choices depend
+ * on the streams' contents, not on where segments begin and end. None affects soundness, which
+ * {@link #isUsableExit} ensures. One thread owns an instance.
  */
 public final class TimelineBuilder {
   /** Readings and offsets beyond this magnitude are ignored, so that no time overflows. */
@@ -128,7 +128,9 @@ public final class TimelineBuilder {
     Handover exit =
         findDefaultExit(
             span,
-            recorded -> !servesMoreStreams(recorded.from(), recorded.to()) && !hasMoreWeight(recorded.from(), recorded.from(), span, recorded, complete),
+            recorded ->
+                !servesMoreStreams(recorded.from(), recorded.to())
+                    && !hasMoreWeight(recorded.from(), recorded.from(), span, recorded, complete),
             complete);
     ClockIndex index = getClockState(span.clock()).index;
     exit =
@@ -249,7 +251,8 @@ public final class TimelineBuilder {
 
   /**
    * Returns a link through a recorder's disk, which is the only kind if all workers and all
-   * recorders died together. The lowest stream started first, so its earliest reply selects the next clock.
+   * recorders died together. The lowest stream started first, so its earliest reply selects the
+   * next clock.
    */
   private @Nullable Handover findRelayedExit(Timeline.Span span, boolean complete) {
     List<Handover> exits =
@@ -261,7 +264,10 @@ public final class TimelineBuilder {
             .toList();
     return exits.stream()
         .map(Handover::to)
-        .min(Comparator.comparingInt(ClockSample::stream).thenComparingLong(ClockSample::receiveStamp).thenComparingInt(ClockSample::recorder))
+        .min(
+            Comparator.comparingInt(ClockSample::stream)
+                .thenComparingLong(ClockSample::receiveStamp)
+                .thenComparingInt(ClockSample::recorder))
         .flatMap(
             next -> exits.stream().filter(exit -> exit.to().hasSameClock(next)).min(RELAY_ORDER))
         .orElse(null);

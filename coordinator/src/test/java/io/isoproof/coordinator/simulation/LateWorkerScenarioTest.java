@@ -1,0 +1,50 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.history.SweepKind;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.ScheduleOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A worker process is suspended from before the workload's end until the sweep has read. */
+class LateWorkerScenarioTest {
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void workerThatResumesAfterTheSweepLeavesTheRunValid() {
+    Simulator simulator = new Simulator(1);
+    try (SimulatedFleet fleet =
+        new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false)) {
+      SimulatedRun run =
+          new SimulatedRun(
+              fleet,
+              SimulatedRun.createConfiguration(1, 30, 2, ScheduleOptions.NONE),
+              DatabaseDefect.NONE);
+      run.scheduleInPhase(RunPhase.RUNNING, 27_000, () -> suspendWorkerUntilFinalStop(fleet));
+
+      run.awaitEnd();
+
+      RunOutcome outcome = run.findOutcome().orElseThrow();
+      assertThat(outcome.kind()).as("%s", outcome).isEqualTo(RunOutcome.Kind.VALID);
+    }
+  }
+
+  /** The worker is suspended just before it sends an append. */
+  private static void suspendWorkerUntilFinalStop(SimulatedFleet fleet) {
+    SimulatedWorker worker = fleet.listProcesses(SimulatedWorker.class).getLast();
+    var operations = List.of(worker.generateAppend());
+    worker.hung = true;
+    for (SimulatedMachine machine : fleet.machines) {
+      machine.beforeStopRequest =
+          () -> {
+            if (worker.hung && worker.isAlive()) {
+              worker.hung = false;
+              worker.runTransaction(operations, SweepKind.NONE);
+            }
+          };
+    }
+  }
+}
