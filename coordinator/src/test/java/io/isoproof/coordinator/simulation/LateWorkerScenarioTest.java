@@ -2,7 +2,9 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
+import io.isoproof.history.Timing;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
@@ -23,7 +25,7 @@ class LateWorkerScenarioTest {
               fleet,
               SimulatedRun.createConfiguration(1, 30, 2, ScheduleOptions.NONE),
               DatabaseDefect.NONE);
-      run.scheduleInPhase(RunPhase.RUNNING, 27_000, () -> suspendWorkerUntilFinalStop(fleet));
+      run.scheduleInPhase(RunPhase.RUNNING, 27_000, () -> suspendWorkerUntilFinalStop(run));
 
       run.awaitEnd();
 
@@ -32,8 +34,10 @@ class LateWorkerScenarioTest {
     }
   }
 
-  /** The worker is suspended just before it sends an append. */
-  private static void suspendWorkerUntilFinalStop(SimulatedFleet fleet) {
+  /** The worker is suspended between an append's start stamp and its request. */
+  private static void suspendWorkerUntilFinalStop(SimulatedRun run) {
+    SimulatedFleet fleet = run.fleet;
+    long startStamp = run.history.transactions.getLast().timing().startStamp();
     SimulatedWorker worker = fleet.listProcesses(SimulatedWorker.class).getLast();
     var operations = List.of(worker.generateAppend());
     worker.hung = true;
@@ -43,6 +47,14 @@ class LateWorkerScenarioTest {
             if (worker.hung && worker.isAlive()) {
               worker.hung = false;
               worker.runTransaction(operations, SweepKind.NONE);
+              RecordedTransaction append = run.history.transactions.removeLast();
+              run.history.transactions.add(
+                  RecordedTransaction.of(
+                      append.id(),
+                      append.process(),
+                      append.outcome(),
+                      append.microOperations(),
+                      Timing.of(startStamp, append.timing().endStamp())));
             }
           };
     }
