@@ -169,6 +169,53 @@ class RealTimeSimulationTest {
     assertThatFirstPrecedesLast(run);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, pause", "1, pause", "2, pause", "0, kill", "1, kill", "2, kill"})
+  void ordersTheAbsenceOfARecorderThatReturnsWithoutARecordedHandover(
+      int recorder, String workerFault) throws IOException {
+    SimulatedRun run = new SimulatedRun(4, 1, 3, false);
+    run.advanceMillis(1_000);
+    run.pauseRecorder(recorder, 6_000);
+    if (workerFault.equals("pause")) {
+      run.pauseProcess(0, 2_000);
+    } else {
+      run.killProcess(0);
+      run.startProcess();
+    }
+    run.advanceMillis(8_000);
+    run.finishRun();
+
+    try (RunHistory history = writeAndOpen(run, 0)) {
+      List<Interval> intervals =
+          getIntervals(run, TimedRow.readRows(history)).stream()
+              .filter(interval -> interval.trueStart() > 3_100_000 || interval.trueEnd() < 900_000)
+              .toList();
+      assertThat(intervals).hasSizeGreaterThan(500);
+      assertThat(countFalseOrders(intervals)).isZero();
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void ordersTheOutageOfARecorderThatRestartsMuchLater(int recorder) throws IOException {
+    SimulatedRun run = new SimulatedRun(3, 4, 3, false);
+    run.advanceMillis(700);
+    run.killRecorder(recorder);
+    run.advanceMillis(4_000);
+    run.restartRecorder(recorder);
+    run.advanceMillis(5_000);
+    run.finishRun();
+
+    try (RunHistory history = writeAndOpen(run, 0)) {
+      List<Interval> intervals = getIntervals(run, TimedRow.readRows(history));
+      // The recorded handover at 700 ms widens the intervals that cross it.
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS + 25_000)).isZero();
+      intervals.removeIf(interval -> interval.trueStart() < 700_000);
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
+    }
+  }
+
   @Test
   void goesOnWhenAllRecordersRestartAfterAnOutage() throws IOException {
     SimulatedRun run = new SimulatedRun(4, 2, 3, false);
@@ -196,6 +243,26 @@ class RealTimeSimulationTest {
           getIntervals(run, TimedRow.readRows(history)).stream()
               .filter(interval -> interval.trueStart() % 1_000_000 > STALENESS_MICROS)
               .filter(interval -> interval.trueEnd() % 1_000_000 < 800_000 - STALENESS_MICROS)
+              .toList();
+      assertThat(intervals).hasSizeGreaterThan(500);
+      assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void doesNotWaitForALateRecorderAfterAnOutageOfAllProcesses(int recorder) throws IOException {
+    SimulatedRun run = new SimulatedRun(5, 2, 3, false);
+    run.advanceMillis(800);
+    run.restartAllProcesses(200, 2);
+    run.pauseRecorder(recorder, 4_000);
+    run.advanceMillis(6_000);
+    run.finishRun();
+
+    try (RunHistory history = writeAndOpen(run, 0)) {
+      List<Interval> intervals =
+          getIntervals(run, TimedRow.readRows(history)).stream()
+              .filter(interval -> interval.trueStart() > 1_100_000 || interval.trueEnd() < 700_000)
               .toList();
       assertThat(intervals).hasSizeGreaterThan(500);
       assertThat(countMissedOrders(intervals, STALENESS_MICROS)).isZero();
