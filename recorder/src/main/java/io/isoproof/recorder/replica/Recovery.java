@@ -25,6 +25,12 @@ final class Recovery {
   /** For each peer, its first summary with its current vector and flags: a target that is fixed. */
   private final Map<Integer, Summary> targets = new TreeMap<>();
 
+  /**
+   * The latest votes that were a majority at one instant. They bound what the earlier incarnations
+   * helped to record, so they remain a sufficient target after one of their senders restarts.
+   */
+  private List<Summary> majorityVotes = List.of();
+
   Recovery(int index, int recorderCount, Storage storage) {
     this.index = index;
     this.recorderCount = recorderCount;
@@ -45,16 +51,23 @@ final class Recovery {
   State evaluateProgress(GroupState group, boolean complete) {
     List<Summary> activePeers =
         targets.values().stream().filter(peer -> isVote(peer, group.vector())).toList();
-    if (isMajority(activePeers.stream().filter(this::isCovered).count())) {
+    if (isMajority(activePeers.size())) {
+      majorityVotes = activePeers;
+    } else if (!majorityVotes.stream().allMatch(vote -> namesIncarnation(vote, group.vector()))) {
+      majorityVotes = List.of();
+    }
+    if (isMajority(majorityVotes.stream().filter(this::isCovered).count())) {
       return State.ACTIVE;
     }
     if (!haveAllPeersAnswered(group.vector())) {
       return isMajority(activePeers.size()) ? State.CATCHING_UP : State.WAITING_FOR_PEERS;
     }
+    boolean allPeersCovered = targets.values().stream().allMatch(this::isCovered);
     if (group.established() && isMajority(recorderCount - countCompleteDisks(complete))) {
-      return State.MAJORITY_LOST;
+      // The batches that remain to be copied may still cover majorityVotes.
+      return majorityVotes.isEmpty() || allPeersCovered ? State.MAJORITY_LOST : State.CATCHING_UP;
     }
-    return targets.values().stream().allMatch(this::isCovered) ? State.ACTIVE : State.CATCHING_UP;
+    return allPeersCovered ? State.ACTIVE : State.CATCHING_UP;
   }
 
   /** Returns whether the complete disks, this recorder's included, form a majority. */
@@ -63,9 +76,11 @@ final class Recovery {
   }
 
   private boolean isVote(Summary peer, CrashVector known) {
-    return peer.active()
-        && peer.isCurrent(known)
-        && peer.group().vector().getIncarnation(index) == known.getIncarnation(index);
+    return peer.active() && peer.isCurrent(known) && namesIncarnation(peer, known);
+  }
+
+  private boolean namesIncarnation(Summary peer, CrashVector known) {
+    return peer.group().vector().getIncarnation(index) == known.getIncarnation(index);
   }
 
   /**

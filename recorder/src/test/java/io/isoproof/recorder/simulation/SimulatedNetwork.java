@@ -130,8 +130,12 @@ final class SimulatedNetwork {
   }
 
   void cutBothWays(int firstId, int secondId) {
-    cutLinks.add(new Link(firstId, secondId));
-    cutLinks.add(new Link(secondId, firstId));
+    cutLink(firstId, secondId);
+    cutLink(secondId, firstId);
+  }
+
+  void cutLink(int sourceId, int destinationId) {
+    cutLinks.add(new Link(sourceId, destinationId));
   }
 
   private static Link getLink(SimulatedProcess source, int recorder) {

@@ -3,6 +3,7 @@ package io.isoproof.recorder.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.history.storage.Membership;
+import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.recorder.protocol.RecorderReplacedException;
 import io.isoproof.recorder.replica.Replica;
@@ -99,6 +100,10 @@ final class SimulatedRecorder {
 
   boolean isActive() {
     return process.isRunning() && replica.isActive();
+  }
+
+  RecorderStatus.State getState() {
+    return process.isRunning() ? replica.getStatus().state() : RecorderStatus.State.UNREACHABLE;
   }
 
   boolean hasSeal(int epoch) {
