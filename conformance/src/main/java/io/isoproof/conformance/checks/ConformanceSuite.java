@@ -29,10 +29,13 @@ public record ConformanceSuite(
       PluginCalls startupCalls =
           new PluginCalls(calls.transactionTimeout(), calls.settleDelay(), startupTimeout);
       if (!runCheck(
-          "set-up", new LifecycleChecks(plugin, cluster, database, startupCalls)::checkSetUp)) {
+          "set-up",
+          new LifecycleChecks(plugin, cluster, database, startupCalls, startupTimeout)
+              ::checkSetUp)) {
         return;
       }
-      LifecycleChecks lifecycle = new LifecycleChecks(plugin, cluster, database, calls);
+      LifecycleChecks lifecycle =
+          new LifecycleChecks(plugin, cluster, database, calls, startupTimeout);
       ListAccess lists = new ListAccess(database, cluster.nodes(), calls);
       TransactionChecks transactions = new TransactionChecks(lists);
       runCheck("repeated-set-up", lifecycle::checkRepeatedSetUp);
@@ -50,7 +53,7 @@ public record ConformanceSuite(
         }
         runCheck("run-isolation", () -> lifecycle.checkRunIsolation(lists));
       }
-      runCheck("tear-down", () -> lifecycle.checkTearDown(startupTimeout));
+      runCheck("tear-down", lifecycle::checkTearDown);
     }
   }
 

@@ -8,9 +8,17 @@ import io.isoproof.conformance.proxy.LoopbackPorts;
 import java.time.Duration;
 import java.util.List;
 
-/** Checks of the methods that a coordinator calls. Each returns its evidence. */
+/**
+ * Checks of the methods that a coordinator calls. Each returns its evidence.
+ *
+ * @param startupTimeout limits each call of {@code setUp} and {@code tearDown}
+ */
 record LifecycleChecks(
-    DatabasePlugin plugin, Cluster cluster, Database database, PluginCalls calls) {
+    DatabasePlugin plugin,
+    Cluster cluster,
+    Database database,
+    PluginCalls calls,
+    Duration startupTimeout) {
   String checkSetUp() throws Exception {
     for (Node node : cluster.nodes()) {
       calls.runWithRetries(
@@ -21,13 +29,13 @@ record LifecycleChecks(
             }
           });
     }
-    calls.runWithRetries(database::setUp);
+    calls.runWithRetries(startupTimeout, database::setUp);
     return "every node is ready, and setUp succeeds";
   }
 
   String checkRepeatedSetUp() throws ContractViolationException {
     try {
-      calls.runWithRetries(database::setUp);
+      calls.runWithRetries(startupTimeout, database::setUp);
     } catch (Exception e) {
       throw new ContractViolationException(
           "a second setUp threw " + e + ". Make it idempotent: a run repeats it after an error.");
@@ -87,7 +95,7 @@ record LifecycleChecks(
     try (Database other =
         plugin.openDatabase(new Cluster(otherRunId, cluster.nodes(), cluster.options()))) {
       try {
-        calls.runWithRetries(other::setUp);
+        calls.runWithRetries(startupTimeout, other::setUp);
       } catch (Exception e) {
         lists.requireLists(keys, written, "The failed setUp of another run deleted it.");
         return "the nodes serve one run only: the setUp of a second run threw " + e;
@@ -99,7 +107,7 @@ record LifecycleChecks(
                 List.of(List.of()),
                 "Another run appended that element. Put the run ID in the name of every table.");
       } finally {
-        calls.runWithRetries(other::tearDown);
+        calls.runWithRetries(startupTimeout, other::tearDown);
       }
     }
     lists.requireLists(
@@ -109,8 +117,8 @@ record LifecycleChecks(
     return "a second run neither reads nor deletes this run's data";
   }
 
-  String checkTearDown(Duration timeout) throws Exception {
-    calls.runWithRetries(timeout, database::tearDown);
+  String checkTearDown() throws Exception {
+    calls.runWithRetries(startupTimeout, database::tearDown);
     return "tearDown succeeds";
   }
 }

@@ -18,7 +18,7 @@ class ConformanceSuiteTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"NONE", "SLOW_TEAR_DOWN", "ADDRESS_DISCOVERY"})
+      names = {"NONE", "SLOW_SET_UP", "SLOW_TEAR_DOWN", "ADDRESS_DISCOVERY"})
   void failsExactlyTheChecksOfAPlantedDefect(PluginDefect defect) throws IOException {
     List<ConformanceResult> results = runChecks(defect);
 
@@ -44,7 +44,15 @@ class ConformanceSuiteTest {
   @Test
   void passesATearDownThatOutlastsTheRetryTimeout() throws IOException {
     assertThat(selectNames(runChecks(PluginDefect.SLOW_TEAR_DOWN), Status.PASS))
-        .contains("tear-down");
+        .contains("run-isolation", "tear-down");
+  }
+
+  @Test
+  void passesASetUpThatOutlastsTheRetryTimeout() throws IOException {
+    List<ConformanceResult> results = runChecks(PluginDefect.SLOW_SET_UP);
+
+    assertThat(results).allMatch(result -> result.status() == Status.PASS);
+    assertThat(results.toString()).contains("a second run neither reads nor deletes");
   }
 
   @Test

@@ -51,7 +51,10 @@ record ListPlugin(PluginDefect defect, Node serverNode) implements DatabasePlugi
       }
 
       @Override
-      public void setUp() throws IOException {
+      public void setUp() throws IOException, InterruptedException {
+        if (defect == PluginDefect.SLOW_SET_UP) {
+          Thread.sleep(Duration.ofSeconds(6));
+        }
         if (defect == PluginDefect.MISSING_DRIVER_CLASS) {
           throw new NoClassDefFoundError("com/example/Driver");
         }
@@ -63,7 +66,7 @@ record ListPlugin(PluginDefect defect, Node serverNode) implements DatabasePlugi
 
       @Override
       public void tearDown() throws IOException, InterruptedException {
-        if (defect == PluginDefect.SLOW_TEAR_DOWN && cluster.runId().equals("run_12")) {
+        if (defect == PluginDefect.SLOW_TEAR_DOWN) {
           Thread.sleep(Duration.ofSeconds(6));
         }
         if (defect == PluginDefect.FAILING_TEAR_DOWN) {

@@ -5,6 +5,8 @@ enum PluginDefect {
   NONE(""),
   /** No violation: the transaction timeout does not apply to {@code tearDown}. */
   SLOW_TEAR_DOWN(""),
+  /** No violation: the transaction timeout does not apply to {@code setUp}. */
+  SLOW_SET_UP(""),
   TIMEOUT_AS_FAILURE("timeout late-commit"),
   CONNECTION_LOSS_AS_FAILURE("connection-loss"),
   ABSENCE_AFTER_TIMEOUT_AS_FAILURE("late-commit"),
