@@ -124,7 +124,7 @@ record ClusterWorkload(
               skipped,
               log.hasReleasedRules()
                   ? fault.durationMillis()
-                  : measureDurationMillis(fault, record, log)));
+                  : measureDurationMillis(fault, record, log, duration)));
     }
     return faults;
   }
@@ -138,12 +138,13 @@ record ClusterWorkload(
   }
 
   private static long measureDurationMillis(
-      ScheduledFault fault, @Nullable FaultRecord record, RunLog log) {
-    return record == null || record.timing() == null || record.healedAtMillis() == null
-        ? fault.durationMillis()
-        : log.findHealElapsedMillis(record.id())
-            .map(healMillis -> Math.min(fault.durationMillis(), healMillis - fault.startMillis()))
-            .orElse(fault.durationMillis());
+      ScheduledFault fault, @Nullable FaultRecord record, RunLog log, RunDuration duration) {
+    if (record == null || record.timing() == null || record.healedAtMillis() == null) {
+      return fault.durationMillis();
+    }
+    // A successor that only ends the run has no sample of the workload, and heals at its end.
+    long healMillis = log.findHealElapsedMillis(record.id()).orElse(duration.actualMillis());
+    return Math.min(fault.durationMillis(), healMillis - fault.startMillis());
   }
 
   private static Map<Integer, List<ActivityRecorded>> groupActivities(

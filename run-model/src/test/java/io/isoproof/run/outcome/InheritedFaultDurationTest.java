@@ -15,9 +15,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The time that a partition, planned from 21 s to 31 s, excuses if a successor heals it. */
 class InheritedFaultDurationTest {
   @Test
-  @ExpectedToFail(
-      value = "a heal without a sample of the workload leaves the planned duration",
-      withExceptions = AssertionError.class)
   void faultThatHealEndsExcusesNoTimeAfterTheWorkload() {
     assertThat(measureExcusedMillis(RunPhase.HEALING, 25_000, 25_000)).isEqualTo(4_000);
   }
