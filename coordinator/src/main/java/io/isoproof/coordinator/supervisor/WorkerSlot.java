@@ -25,7 +25,7 @@ public final class WorkerSlot {
   private static final long STATUS_TIMEOUT_MILLIS = 10_000;
 
   /**
-   * Two status periods and a margin. After this long without progress, no phase waits for a
+   * Two status periods and a margin. After this long without progress, a task also goes to another
    * process.
    */
   public static final long STALL_TIMEOUT_MILLIS = 2_500;
@@ -47,6 +47,10 @@ public final class WorkerSlot {
   private @Nullable WorkerStatus status;
   private @Nullable WorkerRequest lastRequest;
   private long statusMillis;
+  private long statusDeadlineMillis = Long.MAX_VALUE;
+
+  /** Whether this coordinator has started the incarnation, and has no status of it yet. */
+  private boolean isStarting;
 
   /** When the process last printed a status, or had a known reason not to. */
   private long silenceStartMillis;
@@ -152,6 +156,7 @@ public final class WorkerSlot {
   /** Logs {@code assignment} first, so that no later coordinator reuses its stream ID. */
   void startIncarnation(ControlRecord.WorkerAssigned assignment, ExitMonitor exitMonitor) {
     applyAssignment(assignment);
+    isStarting = true;
     awaitingLog = true;
     context
         .log()
@@ -192,6 +197,7 @@ public final class WorkerSlot {
     statusMillis = context.getClockMillis();
     silenceStartMillis = statusMillis;
     startTimeoutCount = 0;
+    isStarting = false;
     long offsetMillis = newStatus.clockMillis() - statusMillis;
     clockOffsetMillis = status == null ? offsetMillis : Math.max(clockOffsetMillis, offsetMillis);
     if (status == null
@@ -323,11 +329,25 @@ public final class WorkerSlot {
   }
 
   /** Returns whether the process has stopped printing, although its agent reports that it runs. */
-  boolean hasStatusTimedOut() {
-    return status != null
-        && !isResponsive()
+  public boolean isSilent() {
+    return !isStarting
+        && !hasRecentStatus()
         && agentName != null
         && context.fleet().isProcessRunning(agentName, name);
+  }
+
+  /**
+   * Returns whether the process has been silent for {@code STATUS_TIMEOUT_MILLIS}. The time in
+   * which a fault suspends it, or its agent does not report, does not count.
+   */
+  boolean pollStatusTimeout() {
+    long nowMillis = context.getClockMillis();
+    statusDeadlineMillis =
+        isSilent()
+            ? Math.min(
+                statusDeadlineMillis, nowMillis + STATUS_TIMEOUT_MILLIS - STALL_TIMEOUT_MILLIS)
+            : Long.MAX_VALUE;
+    return nowMillis >= statusDeadlineMillis;
   }
 
   boolean isPaused() {
@@ -349,7 +369,11 @@ public final class WorkerSlot {
 
   /** Returns whether the process can record, and has not been silent for the stall timeout. */
   public boolean isAvailable() {
-    return canRecord()
+    return canRecord() && hasRecentStatus();
+  }
+
+  private boolean hasRecentStatus() {
+    return status != null
         && context.getClockMillis() - statusMillis
             < STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
   }

@@ -265,8 +265,15 @@ public final class WorkerSupervisor {
     if (clusterProcesses.stream().allMatch(this::isOnUnresponsiveAgent)
         && !agents.listEligibleAgents().isEmpty()) {
       clusterProcesses.forEach(WorkerSlot::abandonAgent);
-    } else if (clusterProcesses.stream().allMatch(WorkerSlot::hasStatusTimedOut)) {
-      clusterProcesses.forEach(process -> process.stopProcess(Duration.ZERO));
+    }
+  }
+
+  /** A silent process that resumed after the sweep would append to keys that no step reads. */
+  private void killSilentProcesses() {
+    for (WorkerSlot process : processes) {
+      if (process.pollStatusTimeout() && mode == Mode.STOPPED) {
+        process.stopProcess(Duration.ZERO);
+      }
     }
   }
 
@@ -301,6 +308,7 @@ public final class WorkerSupervisor {
     if (mode != Mode.CLOSED) {
       processes.stream().filter(WorkerSlot::pollStartTimeout).forEach(this::replaceHungProcess);
     }
+    killSilentProcesses();
     if (mode == Mode.STOPPED) {
       streamClusters().forEach(this::replaceUnresponsiveProcesses);
     }

@@ -292,8 +292,7 @@ public final class ClusterSweep {
   private void pollHeals() {
     if ((supervisors.faults().isClusterSettled(clusterIndex)
             || getStateMillis() > supervisors.faults().computeHealTimeout().toMillis())
-        && (tasks.listAvailableProcesses().stream().allMatch(WorkerSlot::isIdle)
-            || getStateMillis() > abortMillis + STOP_TIMEOUT_MILLIS)) {
+        && (tasks.haveProcessesStopped() || getStateMillis() > abortMillis + STOP_TIMEOUT_MILLIS)) {
       plan.requestDigests();
       enterState(context.host().isFinishRequested() ? State.MARKER : State.PROBE);
       reads.replaceReads(List.of(marker), List.of(), (_, _, _, length) -> length > 0);
@@ -667,6 +666,8 @@ public final class ClusterSweep {
   }
 
   private void finishSweep(@Nullable String failure) {
+    boolean hasListingTimedOut =
+        state == State.LIST && getStateMillis() > timeouts.check().toMillis();
     enterState(failure == null ? State.DONE : State.FAILED);
     tasks.cancelTasks();
     logResult(failure);
@@ -678,6 +679,7 @@ public final class ClusterSweep {
               && (!supervisors.recorders().acceptsWorkers()
                   || tasks.lacksProcess()
                   || supervisors.nodes().hasPortInUse(clusterIndex)
+                  || hasListingTimedOut
                   || supervisors.checker().findReadyAgent().isEmpty());
     }
   }

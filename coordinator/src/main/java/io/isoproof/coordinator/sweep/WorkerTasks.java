@@ -73,6 +73,13 @@ final class WorkerTasks {
     return listAvailableProcesses().isEmpty() && processes.stream().noneMatch(WorkerSlot::isMoving);
   }
 
+  /** Returns whether every process that is available or silent has reported that it is idle. */
+  boolean haveProcessesStopped() {
+    return processes.stream()
+        .filter(process -> process.isAvailable() || process.isSilent())
+        .allMatch(WorkerSlot::isIdle);
+  }
+
   boolean hasTasks() {
     return !tasks.isEmpty();
   }
@@ -103,8 +110,9 @@ final class WorkerTasks {
   }
 
   /**
-   * Returns whether an available process may still run the last removed task, whose current
-   * transaction no request can end. Returns false from {@code timeoutMillis} after the removal.
+   * Returns whether an available or silent process may still run the last removed task, whose
+   * current transaction no request can end. Returns false from {@code timeoutMillis} after the
+   * removal.
    */
   boolean mayRunCancelledTask(long timeoutMillis) {
     long nowMillis = context.getClockMillis();
@@ -112,11 +120,12 @@ final class WorkerTasks {
     long statusAgeMillis = WorkerSlot.STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
     return nowMillis - cancellationMillis < timeoutMillis
         && cancelledAssignments.stream()
-            .filter(assignment -> assignment.process().isAvailable())
             .anyMatch(
                 assignment ->
-                    !assignment.process().isIdle()
-                        || nowMillis - assignment.startMillis() < statusAgeMillis);
+                    assignment.process().isAvailable()
+                        ? !assignment.process().isIdle()
+                            || nowMillis - assignment.startMillis() < statusAgeMillis
+                        : assignment.process().isSilent());
   }
 
   /** Passes each result to its listener, and keeps the other tasks running. */
