@@ -1,11 +1,13 @@
-# A suspended worker process appends after the sweep (open)
+# A paused worker process appended after the sweep
 
-**Found by** an independent tester of the recording, in two of three runs.
+**Found by** a tester, who sent SIGSTOP to a worker process from 3 s before the workload's end until the sweep had read.
 
-**How it shows.** A worker process gets SIGSTOP before the workload ends, and SIGCONT after the sweep has read. It runs an invocation that it had already recorded. A correct database exits with 2 and "A write is lost or delayed".
+**How it showed.** The process ran its recorded invocations when it resumed. The run of a correct store was sealed and `unknown`, with "A write is lost or delayed".
 
-**Cause**, by reading. `WorkerSupervisor.areAllIdle` ignores a process that has stopped reporting, so the sweep starts while that process is alive. When it resumes, its workers can run before it has read the request to stop. Nothing reads their keys again.
+**Cause.** The sweep waited only for available processes to stop, and a process is unavailable after 2.5 s without a status. A silent process was killed only if its cluster had no other. The wait for an overtaken probe had the same mistake.
 
-**Fix.** None yet. A check in the worker cannot close the race, because the process may be suspended just after it. The coordinator would have to kill each process that has not confirmed its stop before the sweep, and read the keys of its open invocations again if its agent is unreachable.
+**Fix.** Both waits include each silent process whose agent reports that it runs. After the workload, each such process is killed after 10 s without a status, including one of which a successor has never had a status. A check in the worker would not suffice, because a pause can begin between the check and the request.
 
-**Test.** `LateWorkerScenarioTest.workerThatResumesAfterTheSweepLeavesTheRunValid`, expected to fail.
+**Cost.** A silent process delays the sweep by up to 10 s. If it is killed, its open invocations are indeterminate.
+
+**Test.** The three `workerThatHangs...` tests of `SilentProcessScenarioTest`, and its `sweepAwaitsAWorkerThatResumesBeforeItsStatusTimeout`, fail without the fix. [One case remains](BUG-unreachable-worker-appends-after-sweep.md).

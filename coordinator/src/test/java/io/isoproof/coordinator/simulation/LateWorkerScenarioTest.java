@@ -10,12 +10,10 @@ import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker process is suspended from before the workload's end until the sweep has read. */
 class LateWorkerScenarioTest {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void workerThatResumesAfterTheSweepLeavesTheRunValid() {
     Simulator simulator = new Simulator(1);
     try (SimulatedFleet fleet =
