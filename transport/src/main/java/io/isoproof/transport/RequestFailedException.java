@@ -15,6 +15,8 @@ public final class RequestFailedException extends IOException {
     STALE_EPOCH,
     /** The run has ended on the peer, and the sender may not open it again. */
     RUN_ENDED,
+    /** The peer is ending the run, and can serve the request afterwards. */
+    RUN_ENDING,
     /** The peer serves another run. */
     BUSY,
     /** The request needs an open run, and the connection has none. */

@@ -50,8 +50,19 @@ public sealed interface AgentRequest<R> extends Request<R> {
   record AdoptRunEnd(RunEnd end) implements AgentRequest<Void> {}
 
   /**
+   * Acts as {@link EndRun} on an active run, and on what an ended one has left. Unlike {@link
+   * OpenRun}, it affects no other run. Fails with {@code STALE_EPOCH} while another coordinator of
+   * the run is connected.
+   *
+   * @param run has the secrets to redact, unless the agent still knows them
+   */
+  record CleanUpRun(RunAssignment run, boolean leaveNodesRunning)
+      implements AgentRequest<List<FaultStatus>> {}
+
+  /**
    * Lists the regular files under {@code path}, recursively. Needs no {@link OpenRun} if the run
-   * has ended.
+   * has ended. The run's end redacts the nodes' logs, so until then a list that includes one is
+   * refused.
    *
    * @param path relative to the run directory, such as {@code logs} or {@code recorders}
    */

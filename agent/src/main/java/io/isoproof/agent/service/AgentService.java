@@ -11,6 +11,7 @@ import io.isoproof.agent.protocol.CoordinatorState;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.protocol.RunEnd;
+import io.isoproof.agent.protocol.RunFile;
 import io.isoproof.transport.RequestFailedException;
 import io.isoproof.transport.RequestFailedException.Reason;
 import java.io.IOException;
@@ -149,12 +150,14 @@ public final class AgentService {
           findActiveRun(end.runId()).ifPresent(run -> run.adoptEnd(end));
           yield null;
         }
+        case AgentRequest.CleanUpRun cleanUp -> serveCleanUp(link, cleanUp);
         case AgentRequest.ListFiles list -> {
           checkFileAccess(link, list.runId(), list.path());
-          yield host.listFiles(list);
+          yield listFiles(list);
         }
         case AgentRequest.ReadFile read -> {
           checkFileAccess(link, read.runId(), read.path());
+          rejectUnredactedLog(findActiveRun(read.runId()).orElse(null), read.path());
           yield host.readFile(read);
         }
         case AgentRequest.RunRequest<?> runRequest -> serveRunRequest(link, runRequest);
@@ -227,7 +230,7 @@ public final class AgentService {
 
   /** Fails if the agent may not be assigned to run {@code runId}, as it has ended or is busy. */
   public void rejectAssignment(String runId) throws RequestFailedException {
-    if (endedRuns.findEnd(runId).filter(end -> end.kind() != RunEnd.Kind.INTERRUPTED).isPresent()) {
+    if (hasCoordinatorEnded(runId)) {
       throw new RequestFailedException(
           Reason.RUN_ENDED, "Run %s has ended on agent %s".formatted(runId, settings.name()));
     }
@@ -255,9 +258,47 @@ public final class AgentService {
     if (run.isPresent()) {
       return run.get().interruptRun();
     }
-    return host.listStoredRuns().stream().anyMatch(stored -> stored.runId().equals(runId))
-        ? cleanUpRun(host, endedRuns, runId)
-        : List.of();
+    return isStored(runId) ? cleanUpRun(host, endedRuns, runId) : List.of();
+  }
+
+  private synchronized @Nullable Object serveCleanUp(
+      CoordinatorLink link, AgentRequest.CleanUpRun request) throws IOException {
+    String runId = request.run().runId();
+    if (findActiveRun(runId).isPresent()) {
+      rejectEndingRun(runId);
+      openRun(link, new OpenRun(request.run(), 0, 1, true));
+      return serveRunRequest(link, new AgentRequest.EndRun(request.leaveNodesRunning(), false));
+    }
+    // A coordinator that returns must not continue the run.
+    endedRuns
+        .findEnd(runId)
+        .filter(end -> end.kind() == RunEnd.Kind.INTERRUPTED)
+        .ifPresent(end -> endedRuns.addEnd(end.withKind(RunEnd.Kind.UNSEALED)));
+    if (request.leaveNodesRunning() || !isStored(runId)) {
+      return List.of();
+    }
+    RunHost runHost = host.reopenRun(runId);
+    runHost.acceptSecrets(request.run());
+    return new ActiveRun(host, runHost, endedRuns, false).interruptRun();
+  }
+
+  private boolean isStored(String runId) throws IOException {
+    return host.listStoredRuns().stream().anyMatch(stored -> stored.runId().equals(runId));
+  }
+
+  /** Fails if a coordinator has ended the active run {@code runId}, and that end is in progress. */
+  private void rejectEndingRun(String runId) throws RequestFailedException {
+    if (hasCoordinatorEnded(runId)) {
+      throw new RequestFailedException(
+          Reason.RUN_ENDING, "Agent %s is still ending run %s".formatted(settings.name(), runId));
+    }
+  }
+
+  private boolean hasCoordinatorEnded(String runId) {
+    return endedRuns
+        .findEnd(runId)
+        .filter(end -> end.kind() != RunEnd.Kind.INTERRUPTED)
+        .isPresent();
   }
 
   private ActiveRun startRun(RunAssignment assignment) throws IOException {
@@ -300,6 +341,33 @@ public final class AgentService {
         && (connectionHasRun || active.getAssignment().runId().equals(runId))) {
       throw new RequestFailedException(
           Reason.NOT_OPEN, "This connection has not opened run " + runId);
+    }
+  }
+
+  private List<RunFile> listFiles(AgentRequest.ListFiles request) throws IOException {
+    // Precedes the listing, because redaction changes the files' sizes.
+    ActiveRun activeRun = findActiveRun(request.runId()).orElse(null);
+    List<RunFile> files = host.listFiles(request);
+    for (RunFile file : files) {
+      rejectUnredactedLog(activeRun, file.path());
+    }
+    return files;
+  }
+
+  /** Fails if {@code path} is the output of a node of {@code activeRun}, or a copy of its log. */
+  private void rejectUnredactedLog(@Nullable ActiveRun activeRun, String path)
+      throws RequestFailedException {
+    if (activeRun == null) {
+      return;
+    }
+    RunAssignment run = activeRun.getAssignment();
+    String normalizedPath = Path.of(path).normalize().toString();
+    if (run.cluster().nodes().stream()
+        .anyMatch(node -> normalizedPath.startsWith("logs/" + node.name() + "."))) {
+      rejectEndingRun(run.runId());
+      throw new RequestFailedException(
+          "%s is not redacted until run %s ends on agent %s"
+              .formatted(path, run.runId(), settings.name()));
     }
   }
 

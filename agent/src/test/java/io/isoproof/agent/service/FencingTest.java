@@ -129,6 +129,57 @@ class FencingTest {
     assertThat(node.alive).isFalse();
   }
 
+  private void cleanUpFirstRun(boolean leaveNodesRunning) throws IOException {
+    service.handleRequest(
+        new Link(),
+        new AgentRequest.CleanUpRun(host.runs.get("first").getAssignment(), leaveNodesRunning));
+  }
+
+  @Test
+  void cleanUpKeepsTheNodesOfALaterRun() throws IOException {
+    service.handleRequest(link, new EndRun(true, false));
+    Link secondLink = openRun("second", 1, false);
+    service.handleRequest(secondLink, new AgentRequest.StartNode("n1"));
+    service.handleRequest(secondLink, new EndRun(true, false));
+
+    cleanUpFirstRun(false);
+
+    assertThat(host.runs.get("second").processes.get("n1").alive).isTrue();
+    openRun("second", 2, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void cleanUpStopsNodesUnlessTheyAreLeftRunning(boolean hasEnded, boolean leaveNodesRunning)
+      throws IOException {
+    if (hasEnded) {
+      service.handleRequest(link, new EndRun(true, false));
+    }
+    link.open = false;
+
+    cleanUpFirstRun(leaveNodesRunning);
+
+    assertThat(hasActiveRun()).isFalse();
+    assertThat(node.alive).isEqualTo(leaveNodesRunning);
+    expectRefusal(Reason.RUN_ENDED, () -> openRun("first", 2, false));
+  }
+
+  @Test
+  void cleanUpIsRefusedWhileACoordinatorIsConnected() {
+    expectRefusal(Reason.STALE_EPOCH, () -> cleanUpFirstRun(false));
+
+    assertThat(node.alive).isTrue();
+  }
+
+  @Test
+  void cleanUpOfAnInterruptedRunFencesItsCoordinator() throws IOException {
+    service.stopRun("first");
+
+    cleanUpFirstRun(false);
+
+    expectRefusal(Reason.RUN_ENDED, () -> openRun("first", 2, false));
+  }
+
   @Test
   void unsealedRunAdmitsOnlyALaterEpoch() throws IOException {
     service.handleRequest(link, new EndRun(true, false, "unknown", RunCompletion.UNFINISHED));

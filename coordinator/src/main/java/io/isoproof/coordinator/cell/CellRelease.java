@@ -33,7 +33,7 @@ public record CellRelease(EventLoop loop, Fleet fleet, RunFiles files) {
    * cell's run wherever it is open, because a replacement coordinator may have opened it again.
    * Returns the faults that may remain.
    */
-  List<String> dissolveCells(List<Cell> cells) {
+  List<String> dissolveCells(List<Cell> cells, boolean leaveNodesRunning) {
     Map<AgentSession, String> runIds = new LinkedHashMap<>();
     for (Cell cell : cells) {
       for (String name : cell.agents()) {
@@ -41,16 +41,17 @@ public record CellRelease(EventLoop loop, Fleet fleet, RunFiles files) {
       }
     }
     awaitReplies(runIds, AgentRequest.LeaveCell::new, LEAVE_TIMEOUT);
+    Map<AgentSession, AgentRequest.CleanUpRun> requests = new LinkedHashMap<>();
     awaitReplies(runIds, _ -> new AgentRequest.Describe(), LEAVE_TIMEOUT)
         .forEach(
             (agent, reply) -> {
               RunAssignment run =
                   reply.state() == Future.State.SUCCESS ? reply.resultNow().activeRun() : null;
-              if (run == null || !run.runId().equals(runIds.get(agent))) {
-                runIds.remove(agent);
+              if (run != null && run.runId().equals(runIds.get(agent))) {
+                requests.put(agent, new AgentRequest.CleanUpRun(run, leaveNodesRunning));
               }
             });
-    return describeProblems(endRuns(runIds));
+    return fleet.cleanUpRuns(requests);
   }
 
   /** Heals and stops each cell's run on its agents. Returns the faults that may remain. */
@@ -82,21 +83,13 @@ public record CellRelease(EventLoop loop, Fleet fleet, RunFiles files) {
         .keySet()
         .removeIf(agent -> requireNonNull(replies.get(agent)).state() != Future.State.SUCCESS);
     replies.putAll(endRuns(runIds));
-    problems.addAll(describeProblems(replies));
+    problems.addAll(Fleet.describeEndReplies(replies));
     return problems;
   }
 
   private Map<AgentSession, CompletableFuture<List<FaultStatus>>> endRuns(
       Map<AgentSession, String> runIds) {
     return awaitReplies(runIds, AgentRequest.EndCellRun::new, AgentSession.REQUEST_TIMEOUT);
-  }
-
-  private static List<String> describeProblems(
-      Map<AgentSession, CompletableFuture<List<FaultStatus>>> replies) {
-    return replies.entrySet().stream()
-        .flatMap(
-            entry -> Fleet.describeEndReply(entry.getKey().getName(), entry.getValue()).stream())
-        .toList();
   }
 
   /** Sends each agent the request that {@code requestFactory} creates for its run ID. */

@@ -138,7 +138,8 @@ public final class RootCoordinator {
   private void dissolveCells() {
     new CellRelease(loop, fleet, new RunFiles(host.getRunDirectory()))
         .dissolveCells(
-            cells.stream().filter(CellFollower::hasFinalResult).map(CellFollower::getCell).toList())
+            cells.stream().filter(CellFollower::hasFinalResult).map(CellFollower::getCell).toList(),
+            manifest.configuration().database().leaveRunning())
         .forEach(host::printMessage);
   }
 

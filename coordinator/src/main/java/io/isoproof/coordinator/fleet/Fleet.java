@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.transport.RequestFailedException;
+import io.isoproof.transport.RequestFailedException.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -217,21 +219,40 @@ public final class Fleet {
     contactMillisByUnresponsiveAgent.keySet().forEach(AgentSession::closeConnection);
     loop.runUntil(
         () -> replies.values().stream().allMatch(Future::isDone), AgentSession.REQUEST_TIMEOUT);
+    return describeEndReplies(replies);
+  }
+
+  /** Sends each agent its request. Returns a message for each fault that may remain. */
+  public List<String> cleanUpRuns(Map<AgentSession, AgentRequest.CleanUpRun> requests) {
+    // A dead coordinator's connection stays open until its idle timeout.
+    return describeEndReplies(
+        new RequestRetry(loop, Set.of(Reason.STALE_EPOCH, Reason.RUN_ENDING, Reason.NOT_OPEN))
+            .awaitReplies(
+                requests.keySet(),
+                agent -> agent.sendRequest(requireNonNull(requests.get(agent))),
+                AgentProtocols.IDLE_TIMEOUT.plus(AgentSession.REQUEST_TIMEOUT)));
+  }
+
+  /** Returns a message for each fault that may remain after the requests to end a run. */
+  public static List<String> describeEndReplies(
+      Map<AgentSession, CompletableFuture<List<FaultStatus>>> replies) {
     List<String> problems = new ArrayList<>();
     replies.forEach((agent, reply) -> problems.addAll(describeEndReply(agent.getName(), reply)));
     return problems;
   }
 
-  /** Returns a message for each fault that may remain after a request to end the run. */
-  public static List<String> describeEndReply(
+  private static List<String> describeEndReply(
       String agent, CompletableFuture<List<FaultStatus>> reply) {
     return reply.state() == Future.State.SUCCESS
         ? describeStuckFaults(agent, reply.resultNow())
         : List.of(
             "agent %s did not confirm the end of the run: %s"
-                .formatted(
-                    agent,
-                    reply.isDone() ? EventLoop.describeError(reply.exceptionNow()) : "no reply"));
+                .formatted(agent, describeFailure(reply)));
+  }
+
+  /** Describes a {@code reply} that has failed or is pending. */
+  public static String describeFailure(CompletableFuture<?> reply) {
+    return reply.isDone() ? EventLoop.describeError(reply.exceptionNow()) : "no reply";
   }
 
   public static String describeMissingAgent(String agent, List<FaultRecord> openFaults) {

@@ -69,9 +69,7 @@ public final class FleetMaintenance implements AutoCloseable {
       return new CellRelease(loop, fleet, files).releaseAgents();
     }
     return new AgentRelease(loop, fleet, manifest, readSecrets())
-        .releaseAgents(
-            files.readStatus().map(RunStatus::faults).orElse(List.of()),
-            files.readOutcome().filter(RunOutcome::lacksSealedHistory).isPresent());
+        .releaseAgents(files.readStatus().map(RunStatus::faults).orElse(List.of()));
   }
 
   private Map<String, String> readSecrets() {

@@ -5,13 +5,13 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.run.config.LocalSettings;
-import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.RunDescription;
 import io.isoproof.run.state.RunManifest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,13 +29,12 @@ public record AgentRelease(
   }
 
   /**
-   * Heals and stops the run on each agent that still serves it.
+   * Heals and stops the run on each agent that has anything left of it.
    *
    * @param openFaults the faults of the run's last status
-   * @param awaitsHeal whether the run ended unsealed, and so left its nodes running
    * @return a message for each fault that may remain, and for each agent that did not answer
    */
-  public List<String> releaseAgents(List<FaultRecord> openFaults, boolean awaitsHeal) {
+  public List<String> releaseAgents(List<FaultRecord> openFaults) {
     LocalSettings.FleetSection section = Objects.requireNonNull(manifest.localSettings().fleet());
     Placement placement = manifest.placement();
     List<String> requiredAgents =
@@ -52,27 +51,9 @@ public record AgentRelease(
             fleet.listConnectedAgents().size() >= section.agentCount()
                 && requiredAgents.stream().allMatch(this::isConnected),
         section.joinTimeout());
-    List<AgentSession> serving =
-        fleet.listConnectedAgents().stream()
-            .filter(agent -> agent.servesRun(manifest.runId()))
-            .toList();
-    TestConfiguration.DatabaseSection database = manifest.configuration().database();
-    if (placement != null && (!serving.isEmpty() || awaitsHeal || database.leaveRunning())) {
-      Map<String, String> options = new HashMap<>(database.options());
-      options.putAll(secrets);
-      fleet.resumeEndedRun();
-      fleet.openRun(
-          new RunDescription(manifest.runId(), manifest.configuration(), placement)
-              .createAssignment(options),
-          0);
-      loop.runUntil(
-          () -> fleet.listConnectedAgents().stream().allMatch(AgentSession::isReady),
-          manifest.configuration().timeouts().agent());
-    }
     List<String> problems = new ArrayList<>();
-    Stream.concat(
-            requiredAgents.stream().filter(agent -> !isConnected(agent)),
-            serving.stream().filter(agent -> !agent.isReady()).map(AgentSession::getName))
+    requiredAgents.stream()
+        .filter(agent -> !isConnected(agent))
         .forEach(agent -> problems.add(Fleet.describeMissingAgent(agent, openFaults)));
     // The placement does not name the agents that have only workers, checkers or their faults.
     long unnamedCount =
@@ -84,8 +65,23 @@ public record AgentRelease(
           "%d of the %d fleet.agents did not connect, and may have faults or processes of the run."
               .formatted(unnamedCount, section.agentCount()));
     }
-    problems.addAll(fleet.endRun(new AgentRequest.EndRun(false, false)));
+    if (placement != null) {
+      problems.addAll(cleanUpRun(placement));
+    }
     return problems;
+  }
+
+  private List<String> cleanUpRun(Placement placement) {
+    Map<String, String> options = new HashMap<>(manifest.configuration().database().options());
+    options.putAll(secrets);
+    var request =
+        new AgentRequest.CleanUpRun(
+            new RunDescription(manifest.runId(), manifest.configuration(), placement)
+                .createAssignment(options),
+            false);
+    Map<AgentSession, AgentRequest.CleanUpRun> requests = new LinkedHashMap<>();
+    fleet.listConnectedAgents().forEach(agent -> requests.put(agent, request));
+    return fleet.cleanUpRuns(requests);
   }
 
   private boolean isConnected(String agent) {

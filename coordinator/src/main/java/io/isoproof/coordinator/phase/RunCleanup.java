@@ -6,6 +6,7 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.RunCompletion;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.fleet.RequestRetry;
 import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.config.TestConfiguration;
@@ -13,10 +14,13 @@ import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Json;
+import io.isoproof.transport.RequestFailedException.Reason;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 
 /** Releases the database and the agents after a run, and collects logs. Owned by the event loop. */
 record RunCleanup(RunContext context) {
@@ -56,22 +60,25 @@ record RunCleanup(RunContext context) {
     }
   }
 
-  /** Copies the run's logs from every connected agent. */
+  /** Copies the run's logs from every connected agent, once that has redacted them. */
   static void collectLogs(EventLoop loop, Fleet fleet, CoordinatorHost host) {
-    var transfers =
-        fleet.listConnectedAgents().stream()
-            .map(
-                agent ->
-                    agent.fetchFiles(
-                        host.getManifest().runId(),
-                        "logs",
-                        host.getRunDirectory().resolve("logs", agent.getName())))
-            .toArray(CompletableFuture<?>[]::new);
-    try {
-      loop.awaitResult(CompletableFuture.allOf(transfers), LOG_COLLECTION_TIMEOUT);
-    } catch (ExecutionException e) {
-      host.printMessage("cannot collect all logs: " + EventLoop.describeError(e));
-    }
+    new RequestRetry(loop, Set.of(Reason.RUN_ENDING))
+        .awaitReplies(
+            fleet.listConnectedAgents(),
+            agent ->
+                agent.fetchFiles(
+                    host.getManifest().runId(),
+                    "logs",
+                    host.getRunDirectory().resolve("logs", agent.getName())),
+            LOG_COLLECTION_TIMEOUT)
+        .forEach(
+            (agent, transfer) -> {
+              if (transfer.state() != Future.State.SUCCESS) {
+                host.printMessage(
+                    "cannot collect all logs of agent %s: %s"
+                        .formatted(agent.getName(), Fleet.describeFailure(transfer)));
+              }
+            });
   }
 
   private void printNodeAccess(Placement.Location node) {

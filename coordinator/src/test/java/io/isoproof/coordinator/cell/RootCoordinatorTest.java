@@ -129,6 +129,7 @@ class RootCoordinatorTest {
     long lifetimeMillis = Integer.MAX_VALUE;
 
     String activeRunId;
+    boolean hasStoppedNodes;
     final List<String> endedRunIds = new ArrayList<>();
     int startCount;
     List<String> addedAddresses = List.of();
@@ -150,11 +151,15 @@ class RootCoordinatorTest {
       }
       Object reply = null;
       switch (request) {
-        case AgentRequest.EndCellRun _ -> {
+        case AgentRequest.EndCellRun _, AgentRequest.CleanUpRun _ -> {
+          hasStoppedNodes |=
+              !(request instanceof AgentRequest.CleanUpRun cleanUp && cleanUp.leaveNodesRunning());
           endedRunIds.add(activeRunId);
           activeRunId = null;
           reply = List.of();
         }
+        case AgentRequest.OpenRun _ ->
+            throw new AssertionError("OpenRun stops the nodes of other runs");
         case AgentRequest.Describe _ -> reply = createDescription("any", activeRunId);
         case AgentRequest.GetCoordinatorState _ -> reply = createState();
         case AgentRequest.StartCoordinator start -> startCoordinator(start);
@@ -304,22 +309,28 @@ class RootCoordinatorTest {
       fleet.receiveRequest(agents.get(name), new CoordinatorRequest.Register(description));
     }
     scheduler.runTasks(0);
-    manifest =
-        new RunManifest(
-            "run",
-            FakePlugin.createConfiguration("database.clusters=2", "recording.recorders=1"),
-            new LocalSettings(
-                List.of(),
-                Map.of(),
-                null,
-                List.of(),
-                Map.of(),
-                false,
-                new LocalSettings.FleetSection(List.of("root:1"), null, 6, Duration.ofMinutes(1)),
-                0),
-            "root:1",
+    manifest = createManifest(false);
+  }
+
+  private static RunManifest createManifest(boolean leaveRunning) {
+    return new RunManifest(
+        "run",
+        FakePlugin.createConfiguration(
+            "database.clusters=2",
+            "recording.recorders=1",
+            "database.leave-running=" + leaveRunning),
+        new LocalSettings(
+            List.of(),
+            Map.of(),
             null,
-            false);
+            List.of(),
+            Map.of(),
+            false,
+            new LocalSettings.FleetSection(List.of("root:1"), null, 6, Duration.ofMinutes(1)),
+            0),
+        "root:1",
+        null,
+        false);
   }
 
   private void formCells() throws IOException {
@@ -467,8 +478,10 @@ class RootCoordinatorTest {
         .isEqualTo(manifest.listCells().getFirst().listCoordinatorAddresses());
   }
 
-  @Test
-  void rootEndsAFinishedCellThatAReplacementHasReopened() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rootEndsAFinishedCellThatAReplacementHasReopened(boolean leaveRunning) throws IOException {
+    manifest = createManifest(leaveRunning);
     formCells();
     String runId = manifest.listCells().getFirst().runId();
     FakeAgent third = listAgents(0).getLast();
@@ -491,6 +504,7 @@ class RootCoordinatorTest {
 
     assertThat(third.hasFinished()).isFalse();
     assertThat(listAgents(0)).map(agent -> agent.endedRunIds).containsOnly(List.of(runId));
+    assertThat(listAgents(0)).map(agent -> agent.hasStoppedNodes).containsOnly(!leaveRunning);
     assertThat(listAgents(1)).flatMap(agent -> agent.endedRunIds).isEmpty();
   }
 
@@ -643,22 +657,34 @@ class RootCoordinatorTest {
         .contains("agent e did not answer");
   }
 
+  private AgentRelease createAgentRelease() {
+    Placement.Location node = new Placement.Location("n1", "e", "e", 1);
+    return new AgentRelease(
+        loop,
+        fleet,
+        manifest.withRun(
+            new RunDescription(
+                "run", manifest.configuration(), new Placement(List.of(), List.of(node)))));
+  }
+
+  @Test
+  void cleanUpStopsRunningNodesWithoutOpeningTheRun() {
+    manifest = createManifest(true);
+
+    assertThat(createAgentRelease().releaseAgents(List.of())).isEmpty();
+
+    assertThat(agents.values()).allMatch(agent -> agent.hasStoppedNodes);
+  }
+
   @Test
   void cleanUpOfAnUndividedRunNeedsEveryAgentsAnswer() {
-    Placement.Location node = new Placement.Location("n1", "e", "e", 1);
-    AgentRelease release =
-        new AgentRelease(
-            loop,
-            fleet,
-            manifest.withRun(
-                new RunDescription(
-                    "run", manifest.configuration(), new Placement(List.of(), List.of(node)))));
-    assertThat(release.releaseAgents(List.of(), false)).isEmpty();
+    AgentRelease release = createAgentRelease();
+    assertThat(release.releaseAgents(List.of())).isEmpty();
 
     agents.get("e").connected = false;
     agents.get("f").connected = false;
 
-    assertThat(release.releaseAgents(List.of(), false))
+    assertThat(release.releaseAgents(List.of()))
         .satisfiesExactly(
             problem -> assertThat(problem).contains("agent e did not answer"),
             problem -> assertThat(problem).contains("1 of the 6 fleet.agents did not connect"));
