@@ -12,6 +12,6 @@
 
 **Still open.** After that time the disk counts as lost. If a peer does have an old disk, a majority has then lost data, and nothing detects it, even if the first machine returns. The recorders cannot tell this case from an ordinary restart. Never replacing was rejected: after one lost machine and one restart, neither the run nor `heal` could read the log again.
 
-The tester also saw a disk become corrupt 3 s after a move, before the replacement had caught up. Two of three recorders then lack data, and the run ends `unknown` with `MAJORITY_LOST`. That is unchanged.
+The tester also saw a disk become corrupt 3 s after a move, before the replacement had caught up. That is [another bug](BUG-replacement-discards-its-catch-up-target.md).
 
 **Test.** `RecorderReplacementScenarioTest.intactDiskIsAwaitedWhileARestartedPeerMayHaveAnOldOne`, and `intactDiskIsKeptAfterALongOutageWhileARestartedPeerMayHaveAnOldOne`, which is expected to fail.

@@ -2,6 +2,13 @@
 
 These are the README's [known issues](../README.md#known-issues). Each test is expected to fail, so a fix must remove its annotation and its rows. The `BUG-*.md` file that names a test has the cause.
 
+## Recorded operations can be lost
+
+| Defect | Test |
+|---|---|
+| If a recorder's machine is away for over 150 s while a peer restarts with an old disk, the recorder is replaced. What only it had is lost without a gap, so a correct database can fail. | `RecorderReplacementScenarioTest.intactDiskIsKeptAfterALongOutageWhileARestartedPeerMayHaveAnOldOne` |
+| If the only recorder that has a batch restarts with an old disk before a replacement has copied that batch, it is lost without a gap. | `ReplacementCatchUpTest.onlyPeerWithTheBatchDoesNotVoteWithoutItAfterARollback` |
+
 ## A broken database can pass
 
 | Defect | Test |
@@ -10,6 +17,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | A hang in a stop passes if a wrapper script kills the server and exits with 0. | `CleanStopTest.hungServerThatItsWrapperKillsDoesNotStopCleanly` |
 | A stop passes if the server exits cleanly, and the trap of a wrapper that polls it then fails with 1. | `CleanStopTest.failedStepOfAPollingWrapperHasItsExitCode` |
 | Before Linux 6.15, after a node's `isoproof exit-watcher` was killed, an error code in that node's shutdown goes unnoticed. | `CleanStopTest.failedStopIsNotCleanWithoutAnExitWatcherOrPidfds` |
+| While no recorder is reachable from all worker processes, as in a partition, some have no real-time order. Their stale reads can pass, and the reported clock-skew bound does not show it. | `PartitionedRunTest.provesAStaleReadOnTheMinoritySide` |
 
 ## A correct database can exit with 4
 
@@ -24,6 +32,8 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 
 | Defect | Test |
 |---|---|
+| If a copy-on-write disk is full from a service's restart until its agent dies, that server can outlive the run. | `AgentRecoveryTest.serviceThatIsInNoRecordDoesNotOutliveTheRun` |
+| On a fleet, a secret that a node of `--leave-db-running` prints between the redaction and the log collection reaches the run directory. | `RunningNodeLogTest.secretThatIsLoggedAfterTheRunIsNotServed` |
 
 ## A run can exit with 2 although it could be decided
 
@@ -31,6 +41,10 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 |---|---|
 | A lost write is not proven behind more unreadable keys than the sweep can try in `timeouts.recovery`. | `UnreadableKeyScenarioTest.unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss` |
 | Before Linux 6.15, under a wrapper with a trap, a server's exit code is lost in the last tenth of the stop timeout. | `CleanStopTest.serverThatExitsJustBeforeTheTimeoutStopsCleanlyWithoutPidfds` |
+| If one of three recorders loses its disk after another has moved, but before the replacement has heard from both peers, the majority is lost, even if the replaced machine returns intact. | `ReplacementCatchUpTest.usesTheReplacedDiskIfAPeerLosesItsOwnBeforeItAnswers` |
+| A worker machine that hangs, and resumes between the final sweep and the seal, can append to keys that the sweep has read. | `SilentProcessScenarioTest.workerOnAHungMachineCannotAppendAfterTheSweep` |
+| Random faults are not skipped while a node recovers from a reboot. Those that target it count as without effect. | `RebootedNodeSkipScenarioTest.randomFaultIsSkippedWhileANodeRecoversFromAReboot` |
+| A network fault that a coordinator's failure prolongs excuses only its planned time. | `InheritedFaultDurationTest.faultThatATakeoverProlongsIsExcusedUntilItsHeal` |
 
 ## Commands and reports
 
@@ -43,7 +57,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 - Two coordinators may still replace a majority of the recorders, if every recorder that got a move is cut off within about 200 ms, or if the move is made at the first start while no other recorder answers.
 - Two active roots of a run with cells are not fenced. One such run agreed on its verdict.
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
-- One run announced a real-time anomaly, and its results had proofs only of the types of process order. The verdict was the same.
+- One run announced a real-time anomaly, and its results had proofs only of the types of process order. The verdict was the same. The fixed loss of order after a recorder's return is the likely cause.
 - Rules that are flushed in a fault's last half second are not reported.
 - A password of up to three characters is not redacted if a command has it before a separator, as in `PASSWORD=abc;exec`. A `heal` that finishes a run after its password has changed can quote the former one in a log match or an exit's last output.
 - A wrapper that hangs in a stop after all other processes have exited passes.
