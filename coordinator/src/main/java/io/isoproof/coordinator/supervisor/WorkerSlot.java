@@ -333,6 +333,9 @@ public final class WorkerSlot {
     return !isStarting
         && !hasRecentStatus()
         && agentName != null
+        // A coordinator that gets no report at all counts every agent as responsive.
+        && context.fleet().measureAbsenceMillis(agentName)
+            < STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis()
         && context.fleet().isProcessRunning(agentName, name);
   }
 
