@@ -15,11 +15,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-@ExtendWith(EnvironmentExtension.class)
 class RunningNodeLogTest {
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   @ExpectedToFail("An agent also serves what a node has logged since the redaction")
+  @ExtendWith(EnvironmentExtension.class) // Comes last, because it skips later interceptors.
   void secretThatIsLoggedAfterTheRunIsNotServed(Environment environment, @TempDir Path directory)
       throws Exception {
     try (var agent = new AgentFixture(environment, directory, Map.of())) {
