@@ -177,10 +177,14 @@ final class CellDirectory {
         cell.runId(), CoordinatorState.DIRECTORY + "/" + path, directory.resolve(path));
   }
 
-  /** Replaces the results with those of the last {@link #fetchFiles}, if it has found any. */
-  void installResults() throws IOException {
+  /**
+   * Replaces the results with those of the last {@link #fetchFiles}, if it has found any.
+   *
+   * @param proofsOnly whether to add only the fetched proofs, and delete nothing
+   */
+  void installResults(boolean proofsOnly) throws IOException {
     Path staging = files.directory().resolve(STAGING_DIRECTORY);
-    if (Files.exists(staging.resolve(ResultsJson.FILE_NAME))) {
+    if (!proofsOnly && Files.exists(staging.resolve(ResultsJson.FILE_NAME))) {
       for (String path : CheckerSupervisor.RESULT_PATHS) {
         DurableFiles.deleteRecursively(files.directory().resolve(path));
       }

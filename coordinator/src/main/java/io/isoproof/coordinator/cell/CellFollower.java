@@ -4,6 +4,7 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.run.CoordinatorHost;
+import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Cell;
 import io.isoproof.run.placement.Placement;
@@ -105,8 +106,24 @@ final class CellFollower {
   private void recordProvenOutcome(RunStatus known) {
     RunOutcome outcome = known.outcome();
     if (outcome != null && outcome.kind() == RunOutcome.Kind.INVALID) {
-      provenOutcome = outcome;
+      provenOutcome = localizePaths(outcome);
     }
+  }
+
+  /**
+   * Replaces the coordinators' directories in the summary of {@code remote} with the root's copy.
+   */
+  private RunOutcome localizePaths(RunOutcome remote) {
+    String summary = remote.summary();
+    for (String remoteDirectory :
+        coordinators.listUsed().stream()
+            .flatMap(coordinator -> coordinator.findDirectory().stream())
+            .distinct()
+            .toList()) {
+      summary = summary.replace(remoteDirectory, directory.getFiles().directory().toString());
+    }
+    return new RunOutcome(
+        remote.kind(), summary, remote.completeRecorders(), remote.checkUnfinished());
   }
 
   private void mirrorStatus() {
@@ -146,7 +163,7 @@ final class CellFollower {
         .filter(coordinator -> coordinator.canTransfer() && !coordinators.hasRefused(coordinator));
   }
 
-  /** Starts the transfer of a result that no other coordinator can improve, if there is one. */
+  /** Starts the transfer of a result whose verdict is final, if there is one. Proofs come first. */
   private boolean collectSealedResult() {
     Optional<RemoteCoordinator> source =
         streamResultSources()
@@ -157,9 +174,12 @@ final class CellFollower {
                   return outcome.kind() == RunOutcome.Kind.BAD_INPUT
                       ? coordinator.findStatus().orElseThrow().epoch() > 0
                           || !coordinators.hasLiveCoordinator()
-                      : coordinator.hasResults() && !outcome.needsHeal();
+                      : (coordinator.hasResults() || coordinator.mayHaveProofs())
+                          && !outcome.needsHeal();
                 })
-            .findFirst();
+            .max(
+                Comparator.comparing(RemoteCoordinator::mayHaveProofs)
+                    .thenComparing(RemoteCoordinator::hasResults));
     source.ifPresent(
         coordinator ->
             coordinator.findAgent().ifPresent(agent -> collectResult(coordinator, agent, false)));
@@ -169,17 +189,7 @@ final class CellFollower {
   /** Finishes the cell with the result of {@code coordinator}, if it is whole or the last one. */
   private void collectResult(RemoteCoordinator coordinator, AgentSession agent, boolean isLast) {
     RunStatus finalStatus = coordinator.findStatus().orElseThrow();
-    RunOutcome remote = coordinator.findFinalOutcome().orElseThrow();
-    RunOutcome outcome =
-        new RunOutcome(
-            remote.kind(),
-            remote
-                .summary()
-                .replace(
-                    coordinator.findDirectory().orElseThrow(),
-                    directory.getFiles().directory().toString()),
-            remote.completeRecorders(),
-            remote.checkUnfinished());
+    RunOutcome outcome = localizePaths(coordinator.findFinalOutcome().orElseThrow());
     Consumer<Throwable> onFailure =
         error -> {
           transferPending = false;
@@ -193,7 +203,9 @@ final class CellFollower {
         directory.fetchFiles(agent),
         _ -> {
           try {
-            directory.installResults();
+            directory.installResults(
+                /* proofsOnly= */ provenOutcome != null
+                    && outcome.kind() != RunOutcome.Kind.INVALID);
           } catch (IOException e) {
             onFailure.accept(e);
             return;
@@ -201,7 +213,8 @@ final class CellFollower {
           transferPending = false;
           if (isLast
               || outcome.kind() == RunOutcome.Kind.BAD_INPUT
-              || directory.hasResults(outcome.kind())) {
+              || directory.hasResults(outcome.kind())
+              || hasDeliveredAnnouncedProof(coordinator)) {
             finishCell(finalStatus, outcome);
           } else {
             printMessage("the results on " + agent.getName() + " are incomplete");
@@ -209,6 +222,18 @@ final class CellFollower {
           }
         },
         onFailure);
+  }
+
+  /**
+   * Returns whether the check of {@code coordinator} ended with announced proofs only, and one has
+   * arrived. A status from before this root's start does not count, so {@code isoproof heal}
+   * repeats the check.
+   */
+  private boolean hasDeliveredAnnouncedProof(RemoteCoordinator coordinator) {
+    return coordinator.mayHaveProofs()
+        && !coordinator.hasResults()
+        && coordinator.hasNewStatus()
+        && ReportDirectory.hasAnnouncedProof(directory.getFiles().directory());
   }
 
   /** Finishes the cell with what is left of it, at once or after a transfer. */

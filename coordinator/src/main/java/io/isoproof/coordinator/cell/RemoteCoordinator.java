@@ -49,6 +49,7 @@ final class RemoteCoordinator {
   private long logOffset;
   private int manifestHashCode;
   private @Nullable CoordinatorState state;
+  private @Nullable String directory;
   private @Nullable RunStatus status;
   private @Nullable Placement placement;
 
@@ -155,6 +156,7 @@ final class RemoteCoordinator {
       return; // A coordinator with unreadable files counts as one that does not answer.
     }
     state = reply;
+    directory = reply.directory();
     noteContact();
   }
 
@@ -261,12 +263,22 @@ final class RemoteCoordinator {
     return state != null && state.hasResults() && !resultsIncomplete;
   }
 
+  /** Returns whether it ended the cell as invalid, and its files are not known to be incomplete. */
+  boolean mayHaveProofs() {
+    return !resultsIncomplete
+        && findStatus()
+            .filter(known -> known.epoch() > 0)
+            .map(RunStatus::outcome)
+            .filter(outcome -> outcome.kind() == RunOutcome.Kind.INVALID)
+            .isPresent();
+  }
+
   void markResultsIncomplete() {
     resultsIncomplete = true;
   }
 
   Optional<String> findDirectory() {
-    return Optional.ofNullable(state).map(CoordinatorState::directory);
+    return Optional.ofNullable(directory);
   }
 
   Optional<RunStatus> findStatus() {

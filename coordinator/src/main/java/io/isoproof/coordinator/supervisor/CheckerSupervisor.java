@@ -45,6 +45,7 @@ public final class CheckerSupervisor {
   private static final int MAX_TRANSFER_FAILURE_COUNT = 2;
 
   private static final Duration RESEND_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration TRANSFER_SILENCE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration TRANSFER_ABORT_TIMEOUT = Duration.ofSeconds(1);
 
   private final RunContext context;
@@ -345,10 +346,16 @@ public final class CheckerSupervisor {
             RESULT_PATHS.stream()
                 .map(path -> agent.fetchFiles(context.run().runId(), path, directory.resolve(path)))
                 .toArray(CompletableFuture<?>[]::new));
+    // The agent serves the files, so the transfer does not depend on a responsive checker.
+    long silenceTimeoutMillis =
+        TRANSFER_SILENCE_TIMEOUT.toMillis() + context.fleet().getReportDelayMillis();
     context
         .loop()
         .runUntil(
-            () -> transfer.isDone() || !pool.isResponsive(agent), AgentSession.REQUEST_TIMEOUT);
+            () ->
+                transfer.isDone()
+                    || context.fleet().measureAbsenceMillis(agent.getName()) > silenceTimeoutMillis,
+            AgentSession.REQUEST_TIMEOUT);
     if (!transfer.isDone()) {
       // A transfer that resumed later would overwrite the files of another checker.
       agent.closeConnection();

@@ -210,7 +210,9 @@ class RootCoordinatorTest {
       }
       long exitMillis = Math.min(getEndMillis(), startMillis + lifetimeMillis);
       RunOutcome outcome =
-          hasFinished() && writesOutcome ? new RunOutcome(getKind(), "", completeRecorders) : null;
+          hasFinished() && writesOutcome
+              ? new RunOutcome(getKind(), "Read /cell/proofs.", completeRecorders)
+              : null;
       Placement placement =
           manifest.listCells().stream()
               .filter(other -> other.runId().equals(cellManifest.runId()))
@@ -262,7 +264,7 @@ class RootCoordinatorTest {
                       runId,
                       isInvalid ? "\"proofs/G1a-1.json\": \"\"" : ""));
         }
-        if (remotePath.endsWith("/proofs") && writesAnnouncedProof) {
+        if (remotePath.endsWith("/proofs") && isInvalid && writesAnnouncedProof) {
           Files.writeString(Files.createDirectory(localPath).resolve("G1a-announced.json"), "{}");
         }
         if (remotePath.endsWith("/proofs") && hasResults() && isInvalid && writesProofs) {
@@ -588,6 +590,62 @@ class RootCoordinatorTest {
 
     assertThat(finishRun()).containsExactly(Kind.INVALID, Kind.VALID);
     assertThat(directory.resolve("cells/cell1/proofs/G1a-announced.json")).exists();
+  }
+
+  /** The first cell's check times out after an announcement, and a second check proves nothing. */
+  private void configureAnnouncedAnomaly() {
+    for (FakeAgent agent : listAgents(0)) {
+      agent.kind = Kind.INVALID;
+      agent.kindAfterResumption = Kind.UNKNOWN;
+      agent.writesResults = false;
+    }
+    getCoordinator(0, 0).writesAnnouncedProof = true;
+  }
+
+  private void assertAnnouncedProofIsCollected() throws IOException {
+    assertThat(finishRun()).containsExactly(Kind.INVALID, Kind.VALID);
+    Path proofDirectory = directory.resolve("cells/cell1/proofs");
+    assertThat(proofDirectory.resolve("G1a-announced.json")).exists();
+    assertThat(runOutcome.summary()).contains(proofDirectory.toString());
+  }
+
+  @Test
+  void cellWithAnAnnouncedProofIsCollectedWithoutASecondCheck() throws IOException {
+    formCells();
+    configureAnnouncedAnomaly();
+
+    assertAnnouncedProofIsCollected();
+    assertThat(listAgents(0)).map(agent -> agent.startCount).containsExactly(1, 1, 0);
+  }
+
+  @Test
+  void announcedProofSurvivesAHealWithUnknownResults() throws IOException {
+    formCells();
+    configureAnnouncedAnomaly();
+    finishRun();
+    FakeAgent coordinator = getCoordinator(0, 0);
+    loop.addPeriodicTask(
+        Duration.ofMillis(100), () -> coordinator.writesResults = coordinator.startCount > 1);
+    isHeal = true;
+
+    assertAnnouncedProofIsCollected();
+    assertThat(coordinator.hasResults()).isTrue();
+  }
+
+  @Test
+  void healReplacesAnAnnouncedProofWithAReport() throws IOException {
+    formCells();
+    configureAnnouncedAnomaly();
+    assertAnnouncedProofIsCollected();
+    plantAnomaly(0);
+    listAgents(0).forEach(agent -> agent.writesResults = true);
+    getCoordinator(0, 0).writesAnnouncedProof = false;
+    getCoordinator(0, 0).writesResults = false;
+    getCoordinator(0, 0).kindAfterResumption = Kind.UNKNOWN;
+    isHeal = true;
+
+    assertAnomalyIsProvenInFirstCell();
+    assertThat(directory.resolve("cells/cell1/proofs/G1a-announced.json")).doesNotExist();
   }
 
   @Test

@@ -23,6 +23,23 @@ class UnreportedProofScenarioTest extends SweepScenario {
   }
 
   @Test
+  void announcedProofOfAHungCheckerIsFetched() {
+    startRunWithSlowFinalCheck(DatabaseDefect.ANOMALY);
+    run.scheduleInPhase(RunPhase.CHECKING, 0, this::hangCheckersPeriodically);
+
+    awaitOutcome(Kind.INVALID);
+
+    assertThat(run.findOutcome().orElseThrow().summary())
+        .contains("No checker finished")
+        .doesNotContain("The results are incomplete");
+  }
+
+  private void hangCheckersPeriodically() {
+    fleet.listProcesses(SimulatedChecker.class).forEach(checker -> checker.hung = true);
+    simulator.scheduleAction(1_000, this::hangCheckersPeriodically);
+  }
+
+  @Test
   void sealedHistoryIsNotReportedAsUnsealedAfterTheCheckTimeout() {
     startRunWithSlowFinalCheck(DatabaseDefect.NONE);
     run.awaitEnd();

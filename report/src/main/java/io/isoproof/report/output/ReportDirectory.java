@@ -88,6 +88,12 @@ public final class ReportDirectory {
         JsonDocuments.indentDocument(ProofJson.toJsonTree(proof)));
   }
 
+  /** Returns whether {@code directory} has a file of {@link #writeAnnouncedProof}. */
+  public static boolean hasAnnouncedProof(Path directory) {
+    return Stream.of(AnomalyType.values())
+        .anyMatch(type -> Files.exists(resolveAnnouncedProof(type, directory)));
+  }
+
   private static Path resolveAnnouncedProof(AnomalyType type, Path directory) {
     return directory.resolve(ProofFile.DIRECTORY, type + ANNOUNCED_PROOF_SUFFIX);
   }
