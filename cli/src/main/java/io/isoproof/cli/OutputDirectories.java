@@ -1,5 +1,6 @@
 package io.isoproof.cli;
 
+import io.isoproof.report.JunitXml;
 import io.isoproof.report.output.ReportDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,8 +38,23 @@ final class OutputDirectories {
 
   /** For a command that has failed already, so a further failure is only printed. */
   static void ensureError(Path directory, String message) {
+    ensureProblem(directory, JunitXml.formatError(message));
+  }
+
+  /** As {@link #ensureError}, for a run with a nonzero {@code exitCode}. Invalid is a failure. */
+  static void recordExitCode(Path directory, int exitCode) {
+    String message =
+        "The run ended with exit code " + exitCode + ". Read the command's output and logs/.";
+    ensureProblem(
+        directory,
+        exitCode == ExitCode.INVALID
+            ? JunitXml.formatFailure(message)
+            : JunitXml.formatError(message));
+  }
+
+  private static void ensureProblem(Path directory, String suiteXml) {
     try {
-      ReportDirectory.ensureError(directory, message);
+      ReportDirectory.ensureProblem(directory, suiteXml);
     } catch (IOException exception) {
       System.err.println("isoproof: cannot write junit.xml in " + directory + ": " + exception);
     }

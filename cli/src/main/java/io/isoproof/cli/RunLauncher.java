@@ -82,9 +82,7 @@ final class RunLauncher {
       applyRetention(files);
     } finally {
       if (result != ExitCode.VALID) {
-        OutputDirectories.ensureError(
-            files.directory(),
-            "The run ended with exit code " + result + ". Read the command's output and logs/.");
+        OutputDirectories.recordExitCode(files.directory(), result);
       }
       exitCode.complete(result);
     }

@@ -1,7 +1,9 @@
 package io.isoproof.cli;
 
+import io.isoproof.coordinator.cell.CellSummary;
 import io.isoproof.coordinator.status.StatusClient;
 import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.coordinator.supervisor.CheckerSupervisor;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunStatus;
@@ -45,11 +47,28 @@ final class RunSelection extends RunDirectoryParameter {
     return RunLauncher.printOutcome(
         files
             .readOutcome()
+            .map(outcome -> updateSummary(outcome, files))
             .orElseGet(
                 () ->
                     RunOutcome.createUnknown(
                         "The run's processes died before it finished. Run 'isoproof heal "
                             + files.directory()
                             + "'.")));
+  }
+
+  /** Returns {@code stored}, unless it says that there is no report and a check has written one. */
+  private static RunOutcome updateSummary(RunOutcome stored, RunFiles files) {
+    if (!stored.formatReason().contains(CheckerSupervisor.NO_REPORT_MESSAGE)) {
+      return stored;
+    }
+    try {
+      RunOutcome checked = CellSummary.readCheckedOutcome(files);
+      return checked.kind() == stored.kind()
+              && !checked.formatReason().contains(CheckerSupervisor.NO_REPORT_MESSAGE)
+          ? checked
+          : stored;
+    } catch (IOException _) {
+      return stored;
+    }
   }
 }

@@ -62,6 +62,14 @@ public final class JunitXml {
         List.of(new TestCase("the command finishes", Status.ERROR, message, "")));
   }
 
+  /** Returns the suite of an invalid run that has no report. */
+  public static String formatFailure(String message) {
+    return formatSuite(
+        "isoproof",
+        Map.of(),
+        List.of(new TestCase("history is valid", Status.FAILURE, message, "")));
+  }
+
   /** Returns whether {@code file} is a readable suite that Isoproof wrote. */
   public static boolean isOwnSuite(Path file) {
     try {

@@ -1,7 +1,9 @@
 package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,7 @@ class CheckTimeoutTest {
       run.requestStop();
 
       assertThat(run.awaitExit(1).standardOutput()).contains("No checker finished");
+      String junitXml = Files.readString(runDirectory.resolve("junit.xml"));
       Path proof = runDirectory.resolve("proofs/" + type + "-announced.json");
       assertThat(
               IsoproofProcess.runCommand(directory, "verify", proof, "--history", runDirectory)
@@ -37,6 +40,11 @@ class CheckTimeoutTest {
           .isEqualTo(1);
       assertThat(proof).doesNotExist();
       assertThat(runDirectory.resolve("proofs")).isNotEmptyDirectory();
+      var status = IsoproofProcess.runCommand(directory, "status", runDirectory);
+      assertAll(
+          () -> assertThat(junitXml).contains("<failure ").doesNotContain("<error "),
+          () -> assertThat(status.exitCode()).isEqualTo(1),
+          () -> assertThat(status.standardOutput()).doesNotContain("there is no report"));
     }
   }
 }

@@ -72,18 +72,23 @@ public final class CellSummary {
   public static void adoptCheckedOutcome(RunFiles run) throws IOException {
     RunStatus status = run.readStatus().orElse(RunStatus.createIdle(run.readManifest(), null));
     RunOutcome earlier = status.outcome();
+    RunOutcome checked = readCheckedOutcome(run);
+    if (checked.kind() != RunOutcome.Kind.UNKNOWN
+        && (earlier == null || earlier.needsHeal())
+        && !run.isActive()) {
+      run.writeStatus(CellDirectory.replaceOutcome(status, checked));
+    }
+  }
+
+  /** Returns the outcome in the results.json of {@code run}, which need not have cells. */
+  public static RunOutcome readCheckedOutcome(RunFiles run) throws IOException {
     JsonNode results =
         ResultsJson.readWithoutProofs(run.directory().resolve(ResultsJson.FILE_NAME));
     String keyword = results.path("outcome").asText();
-    RunOutcome.Kind kind = RunOutcome.Kind.findByKeyword(keyword).orElse(RunOutcome.Kind.UNKNOWN);
-    if (kind != RunOutcome.Kind.UNKNOWN
-        && (earlier == null || earlier.needsHeal())
-        && !run.isActive()) {
-      String summary =
-          "%1$s: %2$s\n  %3$s\nResults: %1$s\n"
-              .formatted(run.directory(), keyword, results.path("reason").asText());
-      run.writeStatus(CellDirectory.replaceOutcome(status, new RunOutcome(kind, summary)));
-    }
+    return new RunOutcome(
+        RunOutcome.Kind.findByKeyword(keyword).orElse(RunOutcome.Kind.UNKNOWN),
+        "%1$s: %2$s\n  %3$s\nResults: %1$s\n"
+            .formatted(run.directory(), keyword, results.path("reason").asText()));
   }
 
   /** Returns names such as {@code cell2/r1}, or none if a cell's history may still need a heal. */

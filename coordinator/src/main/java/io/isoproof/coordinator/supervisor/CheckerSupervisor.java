@@ -41,6 +41,9 @@ public final class CheckerSupervisor {
   public static final List<String> RESULT_PATHS =
       List.of("results.json", "report.html", "junit.xml", "proofs", "permitted-proofs");
 
+  /** Is in the summary of an invalid run that has only announced proofs. */
+  public static final String NO_REPORT_MESSAGE = "No checker finished, so there is no report.";
+
   /** After this many failed transfers of its files, another checker must deliver. */
   private static final int MAX_TRANSFER_FAILURE_COUNT = 2;
 
@@ -285,7 +288,8 @@ public final class CheckerSupervisor {
     String directory = context.host().getRunDirectory().toString();
     String summary =
         ("Verdict: invalid. The history has forbidden anomalies: %1$s. The proofs are in %2$s/proofs.%n"
-                + "No checker finished, so there is no report. To write it, run %3$s'isoproof check %2$s --directory %2$s'.%n")
+                + NO_REPORT_MESSAGE
+                + " To write it, run %3$s'isoproof check %2$s --directory %2$s'.%n")
             .formatted(
                 String.join(", ", anomalyTypes),
                 directory,

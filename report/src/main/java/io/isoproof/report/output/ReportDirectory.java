@@ -45,15 +45,24 @@ public final class ReportDirectory {
 
   /** Replaces junit.xml with one whose only case has the error {@code message}. */
   public static void writeError(Path directory, String message) throws IOException {
+    writeSuite(directory, JunitXml.formatError(message));
+  }
+
+  private static void writeSuite(Path directory, String suiteXml) throws IOException {
     Path file = directory.resolve(JunitXml.FILE_NAME);
     Files.deleteIfExists(file); // This succeeds on a full disk too.
-    TextFiles.replaceFile(file, JunitXml.formatError(message));
+    TextFiles.replaceFile(file, suiteXml);
   }
 
   /** As {@link #writeError}, unless junit.xml already has a failure or an error. */
   public static void ensureError(Path directory, String message) throws IOException {
+    ensureProblem(directory, JunitXml.formatError(message));
+  }
+
+  /** Replaces junit.xml with {@code suiteXml}, unless it already has a failure or an error. */
+  public static void ensureProblem(Path directory, String suiteXml) throws IOException {
     if (!JunitXml.hasProblem(directory.resolve(JunitXml.FILE_NAME))) {
-      writeError(directory, message);
+      writeSuite(directory, suiteXml);
     }
   }
 
