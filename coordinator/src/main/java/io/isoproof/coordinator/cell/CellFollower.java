@@ -171,10 +171,13 @@ final class CellFollower {
                 coordinator -> {
                   RunOutcome outcome = coordinator.findFinalOutcome().orElseThrow();
                   // Without an epoch, a refusal is final only once no other coordinator runs.
+                  // The same holds without results: a standby has no files, and can exit first.
                   return outcome.kind() == RunOutcome.Kind.BAD_INPUT
                       ? coordinator.findStatus().orElseThrow().epoch() > 0
                           || !coordinators.hasLiveCoordinator()
-                      : (coordinator.hasResults() || coordinator.mayHaveProofs())
+                      : (coordinator.hasResults()
+                              || (coordinator.mayHaveProofs()
+                                  && !coordinators.hasLiveCoordinator()))
                           && !outcome.needsHeal();
                 })
             .max(
