@@ -41,10 +41,14 @@ public final class CheckerSupervisor {
   public static final List<String> RESULT_PATHS =
       List.of("results.json", "report.html", "junit.xml", "proofs", "permitted-proofs");
 
+  /** Is in the summary of an invalid run that has only announced proofs. */
+  public static final String NO_REPORT_MESSAGE = "No checker finished, so there is no report.";
+
   /** After this many failed transfers of its files, another checker must deliver. */
   private static final int MAX_TRANSFER_FAILURE_COUNT = 2;
 
   private static final Duration RESEND_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration TRANSFER_SILENCE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration TRANSFER_ABORT_TIMEOUT = Duration.ofSeconds(1);
 
   private final RunContext context;
@@ -284,7 +288,8 @@ public final class CheckerSupervisor {
     String directory = context.host().getRunDirectory().toString();
     String summary =
         ("Verdict: invalid. The history has forbidden anomalies: %1$s. The proofs are in %2$s/proofs.%n"
-                + "No checker finished, so there is no report. To write it, run %3$s'isoproof check %2$s --directory %2$s'.%n")
+                + NO_REPORT_MESSAGE
+                + " To write it, run %3$s'isoproof check %2$s --directory %2$s'.%n")
             .formatted(
                 String.join(", ", anomalyTypes),
                 directory,
@@ -345,10 +350,16 @@ public final class CheckerSupervisor {
             RESULT_PATHS.stream()
                 .map(path -> agent.fetchFiles(context.run().runId(), path, directory.resolve(path)))
                 .toArray(CompletableFuture<?>[]::new));
+    // The agent serves the files, so the transfer does not depend on a responsive checker.
+    long silenceTimeoutMillis =
+        TRANSFER_SILENCE_TIMEOUT.toMillis() + context.fleet().getReportDelayMillis();
     context
         .loop()
         .runUntil(
-            () -> transfer.isDone() || !pool.isResponsive(agent), AgentSession.REQUEST_TIMEOUT);
+            () ->
+                transfer.isDone()
+                    || context.fleet().measureAbsenceMillis(agent.getName()) > silenceTimeoutMillis,
+            AgentSession.REQUEST_TIMEOUT);
     if (!transfer.isDone()) {
       // A transfer that resumed later would overwrite the files of another checker.
       agent.closeConnection();
