@@ -6,6 +6,6 @@
 
 **Cause.** `FaultScheduler.pollUnreadyNodes` checks only the nodes whose state is `up`, and a rebooted one is `stopped`.
 
-**Fix.** None yet. A `stopped` node that is not lost has to cause skips for up to `timeouts.recovery`, and the oracle's exemption has to go.
+**Fix.** A `stopped` node that runs again causes skips until it is ready, for at most `timeouts.recovery`. The oracle's exemption is removed. Cost: the cluster's other nodes get no random fault in that time either.
 
-**Test.** `RebootedNodeSkipScenarioTest.randomFaultIsSkippedWhileANodeRecoversFromAReboot`, expected to fail.
+**Test.** `RebootedNodeSkipScenarioTest`, and `RunSimulationTest.faultIsSkippedWhileANodeRecoversFromAReboot`.

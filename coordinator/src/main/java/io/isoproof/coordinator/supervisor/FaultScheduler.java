@@ -11,6 +11,7 @@ import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
@@ -57,6 +58,7 @@ public final class FaultScheduler {
   private static final long REPORT_TIMEOUT_MILLIS = 2_000;
 
   private final RunContext context;
+  private final NodeSupervisor nodes;
   private final FleetFaultEffects effects;
   private final FaultLog faultLog;
   private final List<ScheduledFault> schedule;
@@ -81,6 +83,7 @@ public final class FaultScheduler {
       RecorderSupervisor recorders,
       Supplier<Map<String, String>> movableProcessAgents) {
     this.context = context;
+    this.nodes = nodes;
     planningThrottle = context.createThrottle(PLANNING_INTERVAL);
     List<FaultRecord> loggedFaults = predecessorLog.getLoggedFaults();
     schedule = context.getConfiguration().generateSchedule();
@@ -323,10 +326,27 @@ public final class FaultScheduler {
         .map(previous -> "its cluster is still recovering from fault " + previous.id())
         .or(
             () ->
+                findRestartingNode(clusterIndex, scheduledMillis)
+                    .map(node -> node + " is still recovering from an interruption"))
+        .or(
+            () ->
                 pollUnreadyNodes(fault, scheduledMillis).stream()
                     .filter(node -> confirmLossOfReadiness(node, clusterIndex, scheduledMillis))
                     .findFirst()
                     .map(node -> node + " is no longer ready"));
+  }
+
+  /**
+   * Returns a node that runs again after an interruption such as a reboot, is not ready yet, and is
+   * within {@code timeouts.recovery} at {@code scheduledMillis}.
+   */
+  private Optional<String> findRestartingNode(int clusterIndex, long scheduledMillis) {
+    long minRestartMillis = scheduledMillis - context.getTimeouts().recovery().toMillis();
+    return context.listNodeLocations(clusterIndex).stream()
+        .map(Placement.Location::name)
+        .filter(node -> nodes.findRestartMillis(node).orElse(Long.MIN_VALUE) > minRestartMillis)
+        .filter(node -> !nodes.isNodeLost(node))
+        .findFirst();
   }
 
   /**

@@ -336,18 +336,6 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             .anyMatch(samples -> samples.containsAny(fromMillis, toMillis));
   }
 
-  /** A node that recovers from a reboot is down, and the targets are selected accordingly. */
-  private boolean isRebooting(SimulatedDatabase database, long timeMillis) {
-    return truth.hasFailure(
-        timeMillis - database.recoveryMillis - RunTruth.DETECTION_MILLIS,
-        timeMillis,
-        failure ->
-            failure.cutsPower()
-                && truth
-                    .streamNodes(database)
-                    .anyMatch(node -> node.machine().equals(failure.machine())));
-  }
-
   private void checkFault(int id, ScheduledFault fault) {
     if (fault.specification().role() != TargetRole.DATABASE) {
       return;
@@ -382,14 +370,12 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                         .serving()
                         .containsAny(dueMillis - 1_000, dueMillis + 1_000));
     if (!database.hasDefectOccurred() && !database.hasNodeExited) {
-      require(
-          hasRecovered || isSkipped || isRebooting(database, dueMillis),
-          "fault %d is not skipped during a recovery",
-          id);
+      require(hasRecovered || isSkipped, "fault %d is not skipped during a recovery", id);
       require(
           isSkipped
               || run.failsPartitions
-              || (isEffective && effectMillis < computeLatestStartMillis(fault) + 1_000),
+              || (isEffective
+                  && effectMillis - dueMillis - run.getClockPauseMillis(effectMillis) < 2_000),
           "fault %d of an undisturbed cluster is late, or has no effect",
           id);
     }

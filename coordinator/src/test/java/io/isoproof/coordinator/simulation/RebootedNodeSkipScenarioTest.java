@@ -9,10 +9,11 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A simulated run whose first random fault is due while a rebooted node recovers. */
 class RebootedNodeSkipScenarioTest {
+  private static final int REBOOT_END_MILLIS = 3_000;
+
   private final SimulatedFleet fleet =
       new SimulatedFleet(new Simulator(1), SimulatedFleet.Layout.DEDICATED, false);
 
@@ -22,10 +23,25 @@ class RebootedNodeSkipScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a node whose state is up can cause a skip by not being ready",
-      withExceptions = AssertionError.class)
   void randomFaultIsSkippedWhileANodeRecoversFromAReboot() {
+    SimulatedRun run = runWithReboot(60, 25_000);
+
+    assertThat(run.readLog().getSkippedFaults()).extracting(FaultSkipped::faultId).contains(1);
+  }
+
+  @Test
+  void rebootedNodeCausesNoSkipAfterTheRecoveryTimeout() {
+    SimulatedRun run = runWithReboot(150, 140_000);
+
+    long timeoutMillis = run.configuration.timeouts().recovery().toMillis();
+    long earlierFaultCount =
+        run.configuration.generateSchedule().stream()
+            .filter(fault -> fault.startMillis() < REBOOT_END_MILLIS + timeoutMillis)
+            .count();
+    assertThat(run.readLog().getFaults().getFirst().id()).isEqualTo(earlierFaultCount + 1);
+  }
+
+  private SimulatedRun runWithReboot(int durationSeconds, int recoveryMillis) {
     ScheduleOptions faults =
         new ScheduleOptions(
             ScheduleOptions.DEFAULT.randomFaults(),
@@ -34,18 +50,13 @@ class RebootedNodeSkipScenarioTest {
             List.of());
     SimulatedRun run =
         new SimulatedRun(
-            fleet, SimulatedRun.createConfiguration(1, 60, 1, faults), DatabaseDefect.NONE);
-    run.database.recoveryMillis = 25_000;
-    new FailureInjector(run).scheduleMachineFailure(2_000, "node-3", FailureKind.CRASH, 1_000);
-
+            fleet,
+            SimulatedRun.createConfiguration(1, durationSeconds, 1, faults),
+            DatabaseDefect.NONE);
+    run.database.recoveryMillis = recoveryMillis;
+    new FailureInjector(run)
+        .scheduleMachineFailure(REBOOT_END_MILLIS - 1_000, "node-3", FailureKind.CRASH, 1_000);
     run.awaitEnd();
-
-    assertThat(run.readLog().getSkippedFaults())
-        .as(
-            "%s %s",
-            run.readLog().getNodeTimeline().listIntervals("n3"),
-            run.configuration.generateSchedule())
-        .extracting(FaultSkipped::faultId)
-        .contains(1);
+    return run;
   }
 }

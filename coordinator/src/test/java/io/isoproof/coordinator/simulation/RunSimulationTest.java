@@ -215,7 +215,7 @@ class RunSimulationTest {
 
   @ParameterizedTest
   @ValueSource(longs = {2_044_210})
-  void faultNeedNotBeSkippedWhileANodeRecoversFromAReboot(long seed) {
+  void faultIsSkippedWhileANodeRecoversFromAReboot(long seed) {
     assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 

@@ -65,6 +65,9 @@ final class SimulatedRecorders {
   /** How much longer than usual a control record takes to reach a majority. */
   int controlDelayMillis;
 
+  /** How often a recorder was started at a location from which it had been moved. */
+  int replacedRecorderStartCount;
+
   private final RecorderProcess[] processes;
   private final SimulatedHistory history;
   private final List<String> encodedRecords = new ArrayList<>();
@@ -96,6 +99,8 @@ final class SimulatedRecorders {
                   || isMajority((int) Stream.of(processes).filter(peer -> peer.complete).count()))
           .as("after the first record, a replacement leaves a majority of complete disks")
           .isTrue();
+    } else {
+      replacedRecorderStartCount++;
     }
     return started;
   }

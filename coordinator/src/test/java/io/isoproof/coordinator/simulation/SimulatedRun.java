@@ -87,8 +87,13 @@ final class SimulatedRun {
   /** Whether a successor resumed the plan where it had been left, so that it ends later. */
   boolean hasClockPaused;
 
+  /** Whether a heal started a recorder at a location from which it had been moved. */
+  boolean hasHealStartedReplacedRecorder;
+
   /** By how much the successors have delayed the plan in total. */
   long clockPauseMillis;
+
+  private final NavigableMap<Long, Long> clockPauseMillisByTime = new TreeMap<>(Map.of(0L, 0L));
 
   /** The workers' statuses count each committed append of the workload this many times. */
   int transactionWeight = SimulatedWorker.TRANSACTIONS_PER_TICK;
@@ -364,10 +369,12 @@ final class SimulatedRun {
       observer.attemptStartMillis = simulator.getNowMillis();
     }
     simulator.addTrace("isoproof heal");
+    int previousStartCount = recorders.replacedRecorderStartCount;
     directory.finishRequested = true;
     supervisors.add(new SimulatedSupervisor(this, directory));
     awaitEnd();
     assertThat(directory.outcome).as("the outcome after heal").isNotNull();
+    hasHealStartedReplacedRecorder = recorders.replacedRecorderStartCount > previousStartCount;
     return true;
   }
 
@@ -400,6 +407,14 @@ final class SimulatedRun {
     clockPauseMillis =
         Math.max(clockPauseMillis, Math.abs(originMillis - getStartMillis(RunPhase.RUNNING)));
     hasClockPaused = clockPauseMillis > 1_000;
+    if (hasClockPaused) {
+      clockPauseMillisByTime.put(simulator.getNowMillis(), clockPauseMillis);
+    }
+  }
+
+  /** Returns by how much the successors had delayed the plan until {@code timeMillis}. */
+  long getClockPauseMillis(long timeMillis) {
+    return clockPauseMillisByTime.floorEntry(timeMillis).getValue();
   }
 
   void observeEffect(long faultId, SimulatedMachine machine) {

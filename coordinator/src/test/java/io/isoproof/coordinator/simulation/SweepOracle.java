@@ -103,9 +103,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                   ? after == before
                   : before != ClusterSwept.Status.LAGGING
                       || after != ClusterSwept.Status.EXEMPT
-                      // Without a confirmation, an append that every node lacks may be lost.
-                      || (last.failure() != null
-                          && !database.reads.lacksAppend(index, /* ignoresUnreadAppends= */ true))
+                      || lacksOnlyUnconfirmedAppends(index, last)
                       || !new ExpectedFindings(truth).wasSeenToLag(clusterNodes.get(index)),
               "a node that was %s ends as %s",
               before,
@@ -113,6 +111,13 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
         }
       }
     }
+  }
+
+  /** If the confirmation fails, an append that every node lacks may be lost, and is no lag. */
+  private boolean lacksOnlyUnconfirmedAppends(int nodeIndex, ClusterSwept sweep) {
+    return sweep.failure() != null
+        && sweep.failure().contains("the appends that tell loss from lag")
+        && !database.reads.lacksAppend(nodeIndex, /* ignoresUnreadAppends= */ true);
   }
 
   private void checkDelays(SweepReads reads) {

@@ -98,15 +98,15 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                 .count()
             * PAGE_MILLIS
         + (truth.healed ? RESTART_MILLIS : 0)
-        + (mayStartReplacedRecorder() ? 4 * truth.agentTimeoutMillis : 0)
+        + (hasHealMissedRecorderMove() ? 4 * truth.agentTimeoutMillis : 0)
         + (database.hasOccurred(DatabaseDefect.LOST_WRITE)
             ? run.configuration.timeouts().resolveReread().toMillis()
             : 0);
   }
 
-  /** Returns whether a heal may lack a standby's move, and start a recorder that does not serve. */
-  private boolean mayStartReplacedRecorder() {
-    return truth.healed
+  /** Returns whether a heal lacked a standby's move, and started a recorder that does not serve. */
+  private boolean hasHealMissedRecorderMove() {
+    return run.hasHealStartedReplacedRecorder
         && run.fleet.coordinatorMachines.size() > 1
         && truth.log.getCoordinatorStarts().size() > 2
         && !truth.log.getRecorderReplacements().isEmpty();
