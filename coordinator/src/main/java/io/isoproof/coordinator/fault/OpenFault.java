@@ -5,6 +5,7 @@ import io.isoproof.coordinator.fault.FaultEffects.Reply;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.HashSet;
 import java.util.List;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * that it targeted is ready again. Owned by the thread of its {@link FaultLog}.
  */
 final class OpenFault {
-  /** How long after a fault's end an agent heals it without a request. */
-  static final long LEASE_MARGIN_MILLIS = 10_000;
-
   private static final long RETRY_INTERVAL_MILLIS = 500;
 
   private record UnloggedEffect(long injectionMillis, @Nullable String missedTargets) {}
@@ -141,7 +139,7 @@ final class OpenFault {
       effects.applyFault(
           agent,
           record,
-          durationMillis + LEASE_MARGIN_MILLIS,
+          durationMillis + ScheduledFault.LEASE_MARGIN_MILLIS,
           reply -> handleApplyReply(agent, reply));
     }
   }

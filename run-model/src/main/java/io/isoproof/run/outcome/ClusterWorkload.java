@@ -44,7 +44,8 @@ record ClusterWorkload(
    * @param kind the kind that was applied, which after a skip can differ from the scheduled one
    * @param effective whether an agent confirmed an effect, and no delay put that after the workload
    * @param skipped whether it left the plan
-   * @param durationMillis the scheduled duration, or less if the fault was healed earlier
+   * @param durationMillis the time until its heal, but at most the scheduled duration, or the lease
+   *     of a network fault
    */
   record PlannedFault(
       int id,
@@ -144,7 +145,10 @@ record ClusterWorkload(
     }
     // A successor that only ends the run has no sample of the workload, and heals at its end.
     long healMillis = log.findHealElapsedMillis(record.id()).orElse(duration.actualMillis());
-    return Math.min(fault.durationMillis(), healMillis - fault.startMillis());
+    // A network fault has no held interval that would show how long it outlasted its plan.
+    long marginMillis =
+        record.specification().kind().dropsPackets() ? ScheduledFault.LEASE_MARGIN_MILLIS : 0;
+    return Math.min(fault.durationMillis() + marginMillis, healMillis - fault.startMillis());
   }
 
   private static Map<Integer, List<ActivityRecorded>> groupActivities(

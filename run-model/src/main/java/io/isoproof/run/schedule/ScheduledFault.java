@@ -13,6 +13,9 @@ public record ScheduledFault(
     long durationMillis,
     FaultSpecification specification,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean skippable) {
+  /** How long after a fault's end an agent heals it without a request. */
+  public static final long LEASE_MARGIN_MILLIS = 10_000;
+
   /** Creates a fault that is never skipped. */
   public ScheduledFault(long startMillis, long durationMillis, FaultSpecification specification) {
     this(startMillis, durationMillis, specification, false);

@@ -10,7 +10,6 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The time that a partition, planned from 21 s to 31 s, excuses if a successor heals it. */
 class InheritedFaultDurationTest {
@@ -20,11 +19,13 @@ class InheritedFaultDurationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a network fault excuses at most its planned duration",
-      withExceptions = AssertionError.class)
   void faultThatATakeoverProlongsIsExcusedUntilItsHeal() {
     assertThat(measureExcusedMillis(RunPhase.RUNNING, 39_000, 60_000)).isEqualTo(18_000);
+  }
+
+  @Test
+  void faultThatATakeoverProlongsExcusesNoTimeAfterItsLease() {
+    assertThat(measureExcusedMillis(RunPhase.RUNNING, 55_000, 60_000)).isEqualTo(20_000);
   }
 
   private static long measureExcusedMillis(RunPhase phase, long healMillis, long workloadMillis) {
