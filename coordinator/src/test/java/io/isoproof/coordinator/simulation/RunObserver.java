@@ -55,6 +55,9 @@ final class RunObserver {
   /** When the log got its last record before the seal began. No node is observed after that. */
   long observationEndMillis;
 
+  /** When the seal that closed the worker streams was requested. Earlier records can be pending. */
+  long sealRequestMillis = Long.MAX_VALUE;
+
   long firstRecordMillis = -1;
 
   /** When each cluster first finished its sweep. */

@@ -109,7 +109,7 @@ final class RunTruth {
   Certainty isLost(SimulatedMachine machine) {
     RunObserver.MachineSamples samples = observer.getSamples(machine);
     // A successor keeps the losses with which a predecessor began the seal.
-    long sealMillis = observer.observationEndMillis;
+    long sealMillis = Math.min(observer.observationEndMillis, observer.sealRequestMillis);
     boolean possible =
         (samples.unreachable().containsAny(endMillis - DETECTION_MILLIS, endMillis)
                 || samples.unreachable().containsAny(sealMillis - DETECTION_MILLIS, sealMillis))

@@ -80,10 +80,14 @@ final class SimulatedControlClient implements ControlClient {
 
   @Override
   public CompletableFuture<Map<Integer, Long>> sealRun(Duration timeout) {
+    long requestMillis = simulator.getNowMillis();
     var _ =
         addOperation(
             null,
             () -> {
+              if (!recorders.areWorkerStreamsClosed()) {
+                run.observer.sealRequestMillis = requestMillis;
+              }
               recorders.closeWorkerStreams();
               return null;
             });
