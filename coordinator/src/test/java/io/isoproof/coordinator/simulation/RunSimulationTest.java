@@ -215,7 +215,7 @@ class RunSimulationTest {
 
   @ParameterizedTest
   @ValueSource(longs = {2_044_210})
-  void faultNeedNotBeSkippedWhileANodeRecoversFromAReboot(long seed) {
+  void faultIsSkippedWhileANodeRecoversFromAReboot(long seed) {
     assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 
@@ -234,6 +234,12 @@ class RunSimulationTest {
   @ParameterizedTest
   @ValueSource(longs = {2_078_368})
   void divergedReplicaThatIsLostAfterAnIncompleteReadIsLagging(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_100_273})
+  void historyOmitsAMachineThatIsFoundLostAfterTheSealRequest(long seed) {
     assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 
