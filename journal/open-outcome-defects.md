@@ -18,6 +18,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | A stop passes if the server exits cleanly, and the trap of a wrapper that polls it then fails with 1. | `CleanStopTest.failedStepOfAPollingWrapperHasItsExitCode` |
 | Before Linux 6.15, after a node's `isoproof exit-watcher` was killed, an error code in that node's shutdown goes unnoticed. | `CleanStopTest.failedStopIsNotCleanWithoutAnExitWatcherOrPidfds` |
 | While no recorder is reachable from all worker processes, as in a partition, some have no real-time order. Their stale reads can pass, and the reported clock-skew bound does not show it. | `PartitionedRunTest.provesAStaleReadOnTheMinoritySide` |
+| Before Linux 6.15, a daemon's failed shutdown passes if its wrapper reports it with code 1. | `CleanStopTest.trapReportsTheFailureOfItsDaemonWithoutPidfds` |
 
 ## A correct database can exit with 4
 
@@ -43,8 +44,6 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | Before Linux 6.15, under a wrapper with a trap, a server's exit code is lost in the last tenth of the stop timeout. | `CleanStopTest.serverThatExitsJustBeforeTheTimeoutStopsCleanlyWithoutPidfds` |
 | If one of three recorders loses its disk after another has moved, but before the replacement has heard from both peers, the majority is lost, even if the replaced machine returns intact. | `ReplacementCatchUpTest.usesTheReplacedDiskIfAPeerLosesItsOwnBeforeItAnswers` |
 | A worker machine that hangs, and resumes between the final sweep and the seal, can append to keys that the sweep has read. | `SilentProcessScenarioTest.workerOnAHungMachineCannotAppendAfterTheSweep` |
-| Random faults are not skipped while a node recovers from a reboot. Those that target it count as without effect. | `RebootedNodeSkipScenarioTest.randomFaultIsSkippedWhileANodeRecoversFromAReboot` |
-| A network fault that a coordinator's failure prolongs excuses only its planned time. | `InheritedFaultDurationTest.faultThatATakeoverProlongsIsExcusedUntilItsHeal` |
 
 ## Commands and reports
 
@@ -65,6 +64,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 - A `clients` partition involves every agent with the worker role, so the restart or loss of an idle one ends it early or makes it stuck.
 - `stop` in a dead root's directory does not stop its cells, and in a standby's directory it stops only the standby.
 - When `heal` collects a cell's results again, it replaces that cell's whole `proofs/`, with any file that a user put there.
+- A check with `-a` may pass although it lacks the proof of an announced anomaly that only `-a` forbids.
 - The live and the cold check can differ in `stale-read-count` and `contention`. Their verdicts agreed.
 - `heal` of an unfinished local run of the second release once reported lost machines.
 - `isolate` on `primaries` is without effect, with a misleading reason, if every node is a primary.
@@ -79,14 +79,20 @@ Every batch of fresh seeds under the stricter oracle:
 | Before b008833d | 11,000 | 5 |
 | b008833d | 49,000 | 21 |
 | 2a96edc8, with the fixes of the plan's clock | 9,207 | 3 |
+| f3b0220f | 12,000 | 4 |
+| Before 70abeceb, while the oracle was narrowed | 14,000, and parts of two batches | 12 |
+| 70abeceb | 30,000 | 22 |
+| 8e1951ca | 20,000 | 1 |
+| f75829d1 | 4,500 | 1 |
+| c2d0563c | 3,500 | 0 |
 
-Of the last 24, four were defects that are fixed, seven show known issues, and eleven were errors of the oracle. Two have no test: in seed 1044046 a stuck pause of the only worker leaves the sweep to `heal`, and seed 1033043 only exceeds the oracle's time limit.
+Each violation led to a fix of the product or of the oracle. No batch of 100,000 has been run.
 
 ## Weak checks
 
 An independent reviewer read each changed test and oracle. These remain weaker than they should be:
 
-- The simulator's oracle excuses a skipped fault near any failure of the coordinator, a full disk or a fixed fault of an agent. It does not compare the committing windows after a pause of the plan's clock, and lets a hung or returning agent delay a step for as long as that lasts. It grants every cluster 400 ms for each short page of any cluster.
+- The simulator's oracle lets a hung or returning agent delay a step for as long as that lasts in a local run, on a coordinator's machine, and beside a long failure of another machine with the same role. It accepts any skip in a cluster that has had a hung readiness check, and does not check a fault's lateness near a failure.
 - The simulator has three nodes in a cluster. Its random schedules draw no unreadable keys, and are too short to reach the limit on skipped faults. Scenarios cover both. It [caught 19 of 20 planted defects](run-simulator.md#twenty-defects-from-an-independent-reviewer) before the oracle was tightened.
 - The reference store's tests of lost writes count only the crashes that follow an observed commit, so they can see more than their one or two. None uses the default faults. The planted isolation bugs run on 16 keys, and the examples' races are not run for their shipped durations.
 - `ClockAuditTest` waits for fast transactions, so it can time out on an overloaded machine.

@@ -37,3 +37,9 @@ With the default 800 live keys, MariaDB showed `G-single-item` but no `lost-upda
 - **Galera's `Terminated.`** ends every abort. It was accepted because the cause of a failed state transfer, `Will never receive state`, came about 850 characters before the end of the output, and the plugin saw only 600. A partition of 90 s at 2,000 transactions a second reproduces that exit, because the donor's cache no longer has the missed write sets. The plugin now sees more output and accepts only the causes.
 - **A PostgreSQL backend's crash** leaves the postmaster running. `restart_after_crash=off` would turn it into an exit, but users can override that, and it would take the server's own recovery out of the test. The plugin declares the log lines instead.
 - **`wsrep_ready` is not recovery.** A restarted node stayed in the state Joined for 30 s while it applied 65,468 queued write sets under load. Readiness now means Synced.
+
+## A write skew on PostgreSQL 18
+
+One of five runs of `examples/default-faults/postgresql.yaml` (seed 7104) had one `G2-item` in 631,292 transactions on 18.6. Both transactions ran on the primary, each missed the other's append, and the sweep read both appends. `verify --history` confirms the proof.
+
+A [public report](https://hackorum.dev/topics/139733) describes such write skews on 18.4, with the same kind of upsert. So the database is the likely cause. The run had no statement log, so the server's side is not confirmed.

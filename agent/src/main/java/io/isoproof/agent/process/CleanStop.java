@@ -106,13 +106,17 @@ record CleanStop(
     List<ProcessEntry> targets = isServerUnknown ? members : servers;
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     WrappedServers wrapped = WrappedServers.selectServers(targets, members);
+    boolean hasOnlyDaemons =
+        !targets.isEmpty()
+            && wrapped.servers().isEmpty()
+            && targets.stream().noneMatch(target -> target.pid() == tree.pid());
     ServerExits serverExits = ServerExits.NONE;
     if (child != null && role == Role.WORKER) {
       child.closeInput();
       onExitRequested.run();
     } else if (stopCommand.isEmpty()) {
       reader.watchProcesses(watcher == null || isWatched ? List.of() : root);
-      reader.watchProcesses(wrapped.servers());
+      reader.watchProcesses(hasOnlyDaemons ? targets : wrapped.servers());
       reader.watchProcesses(wrapped.siblings());
       onExitRequested.run();
       serverExits = signalServersThenRoot(targets, wrapped, root, deadlineNanos, reader);
@@ -148,12 +152,10 @@ record CleanStop(
     }
     serverExits =
         serverExits.withCodes(completeCodes(serverExits.exitCodes(), wrapped.servers(), reader));
-    boolean hasOnlyDaemons =
-        !targets.isEmpty()
-            && wrapped.servers().isEmpty()
-            && targets.stream().noneMatch(target -> target.pid() == tree.pid());
     if (serverExits.isRootSignalLate()
-        && (hasOnlyDaemons || hasCleanServerExit(serverExits.exitCodes()))) {
+        && (hasOnlyDaemons
+            ? !hasFailedProcess(targets, reader)
+            : hasCleanServerExit(serverExits.exitCodes()))) {
       excusedRootCodes.addAll(MISSING_SERVER_CODES);
       for (ProcessEntry sibling : wrapped.siblings()) {
         // The wrapper may have passed on this code.
@@ -224,6 +226,16 @@ record CleanStop(
       }
     }
     return codes;
+  }
+
+  private boolean hasFailedProcess(List<ProcessEntry> processes, ExitCodeReader reader)
+      throws IOException {
+    for (ProcessEntry process : processes) {
+      if (!reader.readExitCode(process).stream().allMatch(this::isCleanExit)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasCleanServerExit(List<OptionalInt> exitCodes) {

@@ -288,13 +288,37 @@ class CleanStopTest {
 
   @Test
   void trapThatFailsToStopAnExitedDaemonStopsCleanly() throws Exception {
+    assertThat(stopDaemon(0)).isEqualTo(new StopResult(false, OptionalInt.empty()));
+  }
+
+  @Test
+  void trapReportsTheFailureOfItsDaemon() throws Exception {
+    assumeExitCodesInPidfds();
+    assertThat(stopDaemon(FAILED_STOP_EXIT_CODE))
+        .isEqualTo(new StopResult(false, OptionalInt.of(1)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "before Linux 6.15, the exit code of a daemon is lost",
+      withExceptions = AssertionError.class)
+  void trapReportsTheFailureOfItsDaemonWithoutPidfds() throws Exception {
+    keepsPidfds = false;
+    assertThat(stopDaemon(FAILED_STOP_EXIT_CODE))
+        .isNotEqualTo(new StopResult(false, OptionalInt.empty()));
+  }
+
+  /** The daemon exits with {@code exitCode} on SIGTERM, and its wrapper with 1. */
+  private StopResult stopDaemon(int exitCode) throws Exception {
     // The server reports its start once its wrapper has reaped the subshell.
     String script =
-        "trap 'exit 0' TERM; until test -e $0; do sleep 0.01; done; echo $$; while :; do sleep 0.1; done";
-    String wrapper = "trap 'exit 1' TERM; (bash -c \"$0\" $1 &); : > $1; sleep 600 & wait";
+        "trap 'exit %d' TERM; until test -e $0; do sleep 0.01; done; echo $$; while :; do sleep 0.1; done"
+            .formatted(exitCode);
+    // The trap returns only after the daemon has been reaped.
+    String wrapper =
+        "trap 'while test -e /proc/$pid; do sleep 0.01; done; exit 1' TERM; exec 3>&1; pid=$(bash -c \"$0\" $1 >&3 & echo $!); : > $1; sleep 600 & wait";
     List<String> command =
         List.of("bash", "-c", wrapper, script, directory.resolve("started").toString());
-    assertThat(stopServer(command, false, Duration.ofSeconds(20)))
-        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+    return stopServer(command, false, Duration.ofSeconds(20));
   }
 }

@@ -57,7 +57,10 @@ final class RecorderReplacer {
   /** When each recorder was placed, or was last seen not to be failing, by the running clock. */
   private final long[] workingMillis;
 
-  /** When each recorder was last seen active, or this coordinator started, by the running clock. */
+  /**
+   * When each recorder was last seen in an active majority, or this coordinator started, by the
+   * running clock.
+   */
   private final long[] activeMillis;
 
   private final Set<Location> locationsWithoutSpare = new HashSet<>();
@@ -109,9 +112,11 @@ final class RecorderReplacer {
             statuses, status -> RecorderSupervisor.isActive(status) && !isGuest(status.index()));
     watchdog.processStatuses(statuses);
     long nowMillis = context.loop().getRunningMillis();
-    statuses.stream()
-        .filter(RecorderSupervisor::isActive)
-        .forEach(status -> activeMillis[status.index()] = nowMillis);
+    if (isMajority(statuses, RecorderSupervisor::isActive)) {
+      statuses.stream()
+          .filter(RecorderSupervisor::isActive)
+          .forEach(status -> activeMillis[status.index()] = nowMillis);
+    }
     boolean firstStart = isFirstStart(statuses);
     for (RecorderStatus status : statuses) {
       if (!isFailing(status, statuses, firstStart)) {

@@ -75,6 +75,21 @@ class RecorderReplacementScenarioTest {
     verifyThatIntactDiskIsKept(40_000, "r2", "r3");
   }
 
+  @Test
+  void recorderThatIsLostAfterTheMajorityMovesBeforeTheMajorityTimeout() {
+    SimulatedRun run = startRun(1);
+    FailureInjector injector = new FailureInjector(run);
+    injector.scheduleMachineFailure(100_000, "recorder-2", FailureKind.CRASH, 20_000);
+    injector.scheduleMachineFailure(100_000, "recorder-3", FailureKind.CRASH, 20_000);
+    injector.scheduleMachineFailure(119_000, "recorder-1", FailureKind.CRASH, 3_600_000);
+
+    awaitValidOutcome(run);
+
+    assertThat(run.readLog().getRecorderReplacements())
+        .extracting(replacement -> replacement.location().name())
+        .containsExactly("r1");
+  }
+
   /** The machine of r1 is off for {@code outageMillis}, and other recorders restart meanwhile. */
   private void verifyThatIntactDiskIsKept(int outageMillis, String... restartedNames) {
     SimulatedRun run = startRun(1);
