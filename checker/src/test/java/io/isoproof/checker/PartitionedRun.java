@@ -13,7 +13,9 @@ import io.isoproof.history.run.HistoryChunk;
 import io.isoproof.history.run.StreamedHistory;
 import io.isoproof.history.segment.StreamRange;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Records streams that each reach only some recorders, through the real sampler and encoder. Every
@@ -24,6 +26,7 @@ final class PartitionedRun {
 
   private final StreamedHistory history;
   private final List<StreamState> streams = new ArrayList<>();
+  private final Map<Integer, Long> syncMicrosByRecorder = new HashMap<>();
   private long nowMicros;
   private long nextKey;
   private long nextProcess;
@@ -38,6 +41,11 @@ final class PartitionedRun {
     this.history = history;
   }
 
+  /** Makes {@code recorder} reply once every {@code millis}, to a request of that age. */
+  void setSyncDuration(int recorder, long millis) {
+    syncMicrosByRecorder.put(recorder, millis * 1000);
+  }
+
   /**
    * Samples for {@code millis}. Element i has the digits of the recorders that stream i reaches.
    */
@@ -49,12 +57,16 @@ final class PartitionedRun {
       for (int stream = 0; stream < recordersByStream.length; stream++) {
         long stamp = readStamp(stream);
         for (int recorder : recordersByStream[stream].chars().map(digit -> digit - '0').toArray()) {
+          long syncMicros = syncMicrosByRecorder.getOrDefault(recorder, 0L);
+          if (syncMicros > 0 && (nowMicros < syncMicros || nowMicros % syncMicros >= STEP_MICROS)) {
+            continue;
+          }
+          long sendStamp = stamp + 1_000 - syncMicros;
           long reading = nowMicros + 1_500 - recorder * 77_000_000L;
           streams
               .get(stream)
               .sampler
-              .offerSample(
-                  new ClockSample(stream, recorder, 1, stamp + 1_000, reading, stamp + 2_000));
+              .offerSample(new ClockSample(stream, recorder, 1, sendStamp, reading, stamp + 2_000));
         }
       }
     }
@@ -62,13 +74,18 @@ final class PartitionedRun {
 
   /** Records an append to a new key and, 100 ms later, a read that lacks it. */
   void recordStaleRead(int stream, String... recordersByStream) {
+    recordStaleRead(stream, 100, recordersByStream);
+  }
+
+  /** Records an append to a new key and, {@code stalenessMillis} later, a read that lacks it. */
+  void recordStaleRead(int stream, long stalenessMillis, String... recordersByStream) {
     long key = nextKey++;
     Request request = new Request();
     request.reset(SweepKind.NONE);
     request.addAppend(key, 1);
     recordTransaction(stream, request);
     for (int length = 0; length < 2; length++) {
-      sampleClocks(100, recordersByStream);
+      sampleClocks(stalenessMillis, recordersByStream);
       request.reset(SweepKind.NONE);
       request.addRead(key);
       request.setResult(0, new long[] {1}, 0, length);

@@ -153,6 +153,38 @@ class PartitionedRunTest {
     confirmFirstProof(Checker.check(history, ALL_MODELS));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The samples of a stalled, isolated process outweigh those of its replacement",
+      withExceptions = AssertionError.class)
+  void provesAStaleReadOfAProcessThatReplacesAStalledOneLateInThePartition() {
+    run.sampleClocks(2_000, "012");
+    run.sampleClocks(17_000, "2");
+    run.sampleClocks(500, "2", "01");
+    run.recordStaleRead(1, 1_000, "2", "01");
+    run.sampleClocks(500, "2", "01");
+    run.sampleClocks(1_000, "012", "012");
+    run.sampleClocks(5_000, "", "012");
+    run.finishRun();
+
+    confirmFirstProof(Checker.check(history, ALL_MODELS));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The timeline stays on an unreachable recorder if the others sync slowly",
+      withExceptions = AssertionError.class)
+  void provesAStaleReadOfAProcessThatReachesOnlyRecordersWithSlowDisks() {
+    run.setSyncDuration(1, 300);
+    run.setSyncDuration(2, 300);
+    run.sampleClocks(20_000, "012", "12");
+    run.recordStaleRead(1, 3_000, "012", "12");
+    run.sampleClocks(5_000, "012", "12");
+    run.finishRun();
+
+    confirmFirstProof(Checker.check(history, ALL_MODELS));
+  }
+
   /** Three isolated streams, whose batches arrive last, have more weight than stream 0. */
   private CheckResult followRunWhoseTimelineChangesSides() throws InterruptedException {
     String[] connected = {"012", "012", "012", "012"};
