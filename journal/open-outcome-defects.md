@@ -19,6 +19,8 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | Before Linux 6.15, after a node's `isoproof exit-watcher` was killed, an error code in that node's shutdown goes unnoticed. | `CleanStopTest.failedStopIsNotCleanWithoutAnExitWatcherOrPidfds` |
 | While no recorder is reachable from all worker processes, as in a partition, some have no real-time order. Their stale reads can pass, and the reported clock-skew bound does not show it. | `PartitionedRunTest.provesAStaleReadOnTheMinoritySide` |
 | Before Linux 6.15, a daemon's failed shutdown passes if its wrapper reports it with code 1. | `CleanStopTest.trapReportsTheFailureOfItsDaemonWithoutPidfds` |
+| At a low rate, a worker process that is cut off with a recorder, and later returns, can leave its replacement without real-time order. | `PartitionedRunTest.provesAStaleReadOfAProcessThatReplacesAStalledOneLateInThePartition` |
+| A worker process that cannot reach one recorder has no real-time order if the other recorders' disks are slow. | `PartitionedRunTest.provesAStaleReadOfAProcessThatReachesOnlyRecordersWithSlowDisks` |
 
 ## A correct database can exit with 4
 
