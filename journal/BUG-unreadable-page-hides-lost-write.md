@@ -2,12 +2,12 @@
 
 **Found by** an independent reviewer, by reading. The simulator then reproduced it.
 
-**How it showed.** Every node failed each key of the checker's first page, and a later key had lost a write. The run exited with 2 instead of 1.
+**How it showed.** Every node failed each key of the checker's first page, and a later key had lost a write. The run exited with 2 instead of 1. After a first fix, it still did if the unreadable pages took longer than `timeouts.recovery`.
 
 **Cause.** A node that had timed out and answered for no key of a page was taken for dead. That ended the reads on all nodes.
 
-**Fix.** If no node answers for a page, all of them stay active for another `timeouts.recovery`, and each answer renews that time. Without such a limit, a database that died during the sweep would cost a timeout for each of thousands of pages. Losses behind more unreadable pages than fit in that time still give 2.
+**Fix.** If no node answers for a page, all of them stay active. The checker's page tells which keys a node has served before, and those are read first. After `timeouts.recovery` without an answer, only they are read, so unreadable keys cost no further timeout. The reads end when a page of served keys gets no answer. A loss that the sweep has seen in any read is therefore confirmed. One in a key that no read has reached by then still gives 2.
 
-**Test.** `UnreadableKeyScenarioTest.pagesThatNoNodeReadsHideNoLossOnALaterPage`.
+**Cost.** A database that dies during the reads now costs one query of the checker for each remaining page, twice. Not measured on a large history.
 
-**Open.** `UnreadableKeyScenarioTest.unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss` shows those losses, and is expected to fail. `manyUnreadableKeysOnOnePageHideNoLoss` is its control.
+**Test.** `UnreadableKeyScenarioTest.pagesThatNoNodeReadsHideNoLossOnALaterPage` and `unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss`.

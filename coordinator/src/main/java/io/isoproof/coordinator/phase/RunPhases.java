@@ -77,18 +77,15 @@ final class RunPhases {
     if (workloadStarted
         && context.getConfiguration().durability()
         && context.log().canWorkersRecord()) {
-      sweepPrevented =
-          new SweepPhase(context, predecessorLog, supervisors, phases).runSweeps(timer);
+      SweepPhase sweeps = new SweepPhase(context, predecessorLog, supervisors, phases);
+      do {
+        sweepPrevented = sweeps.runSweeps(timer);
+        awaitLastHeals(workload);
+      } while (!sweepPrevented && sweeps.needsRepetition());
     } else {
       workload.awaitIdleWorkers();
       timer.endPhase("heal");
-    }
-    workload.awaitHeals(context::isMachineLost);
-    if (!sweepPrevented && !supervisors.faults().getFaultLog().listOpenFaults().isEmpty()) {
-      // This coordinator's own link may be why the agents have not confirmed their heals.
-      sweepPrevented = !phases.awaitDurableLog();
-      supervisors.nodes().awaitReports();
-      workload.awaitReturningAgents();
+      awaitLastHeals(workload);
     }
     supervisors.faults().getFaultLog().reportOpenFaultsAsStuck();
     HealthSection health = context.getConfiguration().health();
@@ -105,6 +102,16 @@ final class RunPhases {
     supervisors.faults().getFaultLog().reportOpenFaultsAsStuck();
     supervisors.nodes().finishTimeline();
     timer.endPhase("stop");
+  }
+
+  private void awaitLastHeals(WorkloadPhase workload) {
+    workload.awaitHeals(context::isMachineLost);
+    if (!sweepPrevented && !supervisors.faults().getFaultLog().listOpenFaults().isEmpty()) {
+      // This coordinator's own link may be why the agents have not confirmed their heals.
+      sweepPrevented = !phases.awaitDurableLog();
+      supervisors.nodes().awaitReports();
+      workload.awaitReturningAgents();
+    }
   }
 
   /** A crash or a hang in the nodes' shutdown counts too. */

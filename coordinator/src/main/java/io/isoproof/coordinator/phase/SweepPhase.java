@@ -65,6 +65,11 @@ final class SweepPhase {
     return sweeps.stream().anyMatch(ClusterSweep::wasPrevented);
   }
 
+  /** Returns whether an exemption has ended since {@link #runSweeps}, which may be called again. */
+  boolean needsRepetition() {
+    return sweeps.stream().anyMatch(ClusterSweep::needsRepetition);
+  }
+
   /**
    * Advances every cluster until the slowest has reached {@code state}, and returns the
    * milliseconds.

@@ -31,7 +31,7 @@ final class VerdictTimer {
   /** Attributes the time since the previous phase's end to {@code phaseName}. */
   void endPhase(String phaseName) {
     long nowMillis = context.getClockMillis();
-    millisByPhase.put(phaseName, nowMillis - phaseStartMillis);
+    millisByPhase.merge(phaseName, nowMillis - phaseStartMillis, Long::sum);
     phaseStartMillis = nowMillis;
   }
 

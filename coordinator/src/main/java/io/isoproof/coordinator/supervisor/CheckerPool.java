@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.supervisor;
 
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.Throttle;
@@ -100,6 +101,20 @@ final class CheckerPool {
                 .toArray(CompletableFuture<?>[]::new));
     context.loop().runUntil(stops::isDone, REQUEST_SILENCE_TIMEOUT);
     checkersByAgent.clear();
+  }
+
+  /** Stops the suspended checkers, so that they start again, if no other one is or can be used. */
+  void replacePausedCheckers() {
+    if (listAvailableCheckers().isEmpty() && selectNextAgent().isEmpty()) {
+      listReadyAgents().stream()
+          .filter(
+              agent ->
+                  agent
+                      .findProcess(NAME)
+                      .filter(process -> process.state() == ProcessStatus.State.PAUSED)
+                      .isPresent())
+          .forEach(agent -> agent.postRequest(new AgentRequest.StopProcess(NAME, Duration.ZERO)));
+    }
   }
 
   void recordProgress(AgentSession agent, long analyzedCount, boolean cutOff) {

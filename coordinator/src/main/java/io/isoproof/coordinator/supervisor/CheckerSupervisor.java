@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,17 @@ public final class CheckerSupervisor {
   /** Returns the agent of the checker that a fault hits. */
   public Optional<AgentSession> findReadyAgent() {
     return pool.listReadyAgents().stream().findFirst();
+  }
+
+  /**
+   * Replaces a checker that a stuck fault keeps suspended, if the run has no other.
+   *
+   * @param hasStuckFault tests the name of a process
+   */
+  void replaceStuckCheckers(Predicate<String> hasStuckFault) {
+    if (hasStuckFault.test(TestConfiguration.CHECKER_NAME)) {
+      pool.replacePausedCheckers();
+    }
   }
 
   /** Returns why a checker has failed to start, if it has on every agent. */

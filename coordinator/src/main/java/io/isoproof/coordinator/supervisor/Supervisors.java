@@ -58,6 +58,7 @@ public record Supervisors(
             () -> {
               workers.moveStalledProcesses(faults::isClusterSettled);
               workers.replaceStuckProcesses(faults::hasStuckFault);
+              checker.replaceStuckCheckers(faults::hasStuckFault);
             });
     return new Supervisors(
         context.machines(), recorders, nodes, workers, checker, faults, logs, sampler);

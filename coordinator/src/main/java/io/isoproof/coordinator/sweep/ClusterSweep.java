@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,8 +110,14 @@ public final class ClusterSweep {
   private boolean hasProbeCommitted;
   private boolean needsFinalProbe;
 
-  /** When the rereads end, if every node has timed out and none answers for a key until then. */
+  /**
+   * Set while every node has timed out and none answers for a key. From this time on, only the keys
+   * that a node has served before are reread.
+   */
   private long silenceDeadlineMillis = Long.MAX_VALUE;
+
+  /** Whether the current page's reads omit the keys that no node has served. */
+  private boolean readsOnlyServedKeys;
 
   private IncompleteLists lists =
       new IncompleteLists(new Page(List.of(), List.of(), Map.of(), null), List.of());
@@ -215,10 +222,15 @@ public final class ClusterSweep {
       }
       findFailure().ifPresentOrElse(this::finishSweep, this::takeStep);
     }
-    if (state == State.DONE && !exemptions.listReturnedNodes().isEmpty()) {
+    if (needsRepetition()) {
       restartSweep(); // A pass needs evidence from every node that is not exempt in the end.
     }
     tasks.pollTasks();
+  }
+
+  /** Returns whether it has finished, but an exemption of one of its nodes has ended since. */
+  public boolean needsRepetition() {
+    return state == State.DONE && !exemptions.listReturnedNodes().isEmpty();
   }
 
   private void restartSweep() {
@@ -227,6 +239,7 @@ public final class ClusterSweep {
     tasks.cancelTasks();
     passStartMillis = OptionalLong.empty();
     recoveryDeadlineMillis = Long.MAX_VALUE;
+    silenceDeadlineMillis = Long.MAX_VALUE;
     enterState(State.HEAL);
     logEvidence();
   }
@@ -375,7 +388,10 @@ public final class ClusterSweep {
     }
     long startMillis = passStartMillis.getAsLong();
     passStartMillis = OptionalLong.empty();
-    listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks));
+    boolean mayLackQuorum =
+        2 * nodes.stream().filter(SweptNode::isLost).count() >= nodes.size()
+            && listActiveNodes().stream().allMatch(SweptNode::hasUnansweredRead);
+    listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks, mayLackQuorum));
     deactivateSilentNodes();
     if (state == State.CONVERGE) {
       nodes.forEach(node -> recordLag(node, startMillis >= recoveryDeadlineMillis));
@@ -399,7 +415,7 @@ public final class ClusterSweep {
 
   /**
    * Ends the reads on each node that has timed out and answers for no key of this step. If no node
-   * answers for a page, its keys may be the cause, so the next pages get another timeout.
+   * answers for a page, its keys may be the cause, unless a node has served each of them before.
    */
   private void deactivateSilentNodes() {
     if (state == State.CONVERGE
@@ -409,7 +425,7 @@ public final class ClusterSweep {
             Math.min(
                 silenceDeadlineMillis, context.getClockMillis() + timeouts.recovery().toMillis());
       }
-      if (context.getClockMillis() < silenceDeadlineMillis) {
+      if (!readsOnlyServedKeys) {
         return;
       }
     }
@@ -500,7 +516,18 @@ public final class ClusterSweep {
   }
 
   private void startRereads(Page page) {
-    if (!listing.addPage(page)) {
+    lists = new IncompleteLists(page, nodes);
+    readsOnlyServedKeys = context.getClockMillis() >= silenceDeadlineMillis;
+    // A worker gives up on a node after a series of failures, so the served keys come first.
+    List<KeySelection.Listed> selections =
+        (readsOnlyServedKeys ? Stream.of(true) : Stream.of(true, false))
+            .flatMap(
+                isServed ->
+                    lists.selectKeys(isServed).stream()
+                        .gather(Gatherers.windowFixed(MAX_READ_KEY_COUNT)))
+            .map(KeySelection.Listed::new)
+            .toList();
+    if (!listing.addPage(page) || selections.isEmpty()) {
       continueListing();
       return;
     }
@@ -511,14 +538,7 @@ public final class ClusterSweep {
     settledMissingCount = 0;
     recoveryDeadlineMillis =
         Math.min(recoveryDeadlineMillis, stateStartMillis + timeouts.recovery().toMillis());
-    lists = new IncompleteLists(page, nodes);
-    reads.replaceReads(
-        page.keys().stream()
-            .gather(Gatherers.windowFixed(MAX_READ_KEY_COUNT))
-            .map(KeySelection.Listed::new)
-            .toList(),
-        List.of(),
-        lists::recordRead);
+    reads.replaceReads(selections, List.of(), lists::recordRead);
   }
 
   private void finishPage() {
@@ -677,7 +697,7 @@ public final class ClusterSweep {
           context.clusters().isStarted(clusterIndex)
               && !supervisors.recorders().isAtSizeLimit()
               && (!supervisors.recorders().acceptsWorkers()
-                  || tasks.lacksProcess()
+                  || (tasks.lacksProcess() && !listActiveNodes().isEmpty())
                   || supervisors.nodes().hasPortInUse(clusterIndex)
                   || hasListingTimedOut
                   || supervisors.checker().findReadyAgent().isEmpty());

@@ -42,6 +42,15 @@ final class IncompleteLists {
     }
   }
 
+  /** Returns the keys for which some node has served a list, or else those for which none has. */
+  List<Long> selectKeys(boolean isServed) {
+    return listKeys(
+        index ->
+            isServed
+                == Arrays.stream(lengthsByNode)
+                    .anyMatch(lengths -> lengths[index] != KeyPage.UNREAD));
+  }
+
   void startPass() {
     incompleteNodeIndexes.clear();
   }

@@ -88,11 +88,14 @@ final class NodeExemptions {
                 other -> !exemptNodes.isLost(other.name) && !unreadableNames.contains(other.name));
   }
 
-  /** False if every readable node is stuck, because the keys must still be read somewhere. */
+  /** False if every readable node is stuck or has timed out, because some node must be read. */
   private boolean isStuck(SweptNode node, ExemptNodes exemptNodes) {
     return exemptNodes.isStuck(node.name)
         && nodes.stream()
             .anyMatch(
-                other -> !exemptNodes.isExempt(other.name) && !isUnreadable(other, exemptNodes));
+                other ->
+                    (other.isAwaited() || other.isExempted())
+                        && !exemptNodes.isExempt(other.name)
+                        && !isUnreadable(other, exemptNodes));
   }
 }

@@ -195,8 +195,8 @@ final class PendingReads {
           reads.add(read);
         }
       }
-      case KeySelection.Older _ -> {
-        node.readKeyCount += ownKeyCount;
+      case KeySelection.Older older -> {
+        node.readKeyCount += countKeysOfReadRanges(older, result);
         if (plan.readsOlderKeysOnEveryNode()) {
           addRanges(node, result.unreadRanges());
         } else {
@@ -215,6 +215,17 @@ final class PendingReads {
         }
       }
     }
+  }
+
+  /** Counts the keys that the node itself served, except in the ranges that are read again. */
+  private long countKeysOfReadRanges(KeySelection.Older older, ReadResult result) {
+    long keyCount = result.keyCount();
+    if (!result.unreadRanges().isEmpty()) {
+      Set<Integer> readRanges = new HashSet<>(older.ranges());
+      result.unreadRanges().forEach(readRanges::remove);
+      keyCount = plan.countOlderKeys(readRanges);
+    }
+    return Math.max(0, keyCount - result.routedKeyCount());
   }
 
   private boolean acceptLength(SweptNode node, long key, ReadResult result, int keyIndex) {

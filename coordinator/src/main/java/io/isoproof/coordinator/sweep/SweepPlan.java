@@ -114,6 +114,11 @@ public final class SweepPlan {
     return IntStream.range(0, count).boxed().toList();
   }
 
+  long countOlderKeys(Set<Integer> ranges) {
+    RangeKeys keys = new RangeKeys(keySpace, retiredTotal);
+    return ranges.stream().mapToLong(range -> keys.listKeys(range).size()).sum();
+  }
+
   /** Returns whether every node must answer for the older keys, and not only one. */
   boolean readsOlderKeysOnEveryNode() {
     return context.getConfiguration().sweepAllNodes();

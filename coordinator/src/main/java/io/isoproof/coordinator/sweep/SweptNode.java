@@ -142,8 +142,10 @@ final class SweptNode {
 
   /**
    * Has another machine try a node that leaves a key unread. After the timeout its status is final.
+   *
+   * @param mayLackQuorum whether the loss of other nodes may be why this one does not answer
    */
-  void finishPass(long passStartMillis, WorkerTasks tasks) {
+  void finishPass(long passStartMillis, WorkerTasks tasks, boolean mayLackQuorum) {
     lastFailedHosts =
         answeredByHost.keySet().stream()
             .filter(host -> !answeredByHost.getOrDefault(host, true))
@@ -153,7 +155,8 @@ final class SweptNode {
       // It is not to blame if the harness may keep it down, or if only one route to it failed.
       OptionalLong restartMillis = supervisor.findRestartMillis(name);
       boolean isConfirmed =
-          (restartMillis.isPresent() || !supervisor.isInterrupted(name))
+          !mayLackQuorum
+              && (restartMillis.isPresent() || !supervisor.isInterrupted(name))
               && (!context.host().getManifest().usesFleet()
                   || unansweredHosts.stream().filter(repeatedlyFailedHosts::contains).count() > 1
                   || !supervisor.pollReadiness(name, firstUnansweredMillis));

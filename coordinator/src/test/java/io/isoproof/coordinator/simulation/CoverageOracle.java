@@ -132,7 +132,7 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         coverage,
         faults);
     require(
-        coverage.skippedFaultCount() == truth.log.getSkippedFaults().size(),
+        coverage.skippedFaultCount() == new ExpectedCoverage(truth).listExcusedSkips().size(),
         "the skipped faults are miscounted in %s",
         coverage);
   }
@@ -144,8 +144,13 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
             truth.observer.workloadEndMillis - run.getStartMillis(RunPhase.RUNNING));
     require(
         duration.actualMillis() <= actualMillis + ExpectedCoverage.TOLERANCE_MILLIS
-            && (!truth.failures.isEmpty()
-                || duration.actualMillis() >= actualMillis - ExpectedCoverage.TOLERANCE_MILLIS)
+            && duration.actualMillis()
+                >= (truth.failures.isEmpty()
+                        ? actualMillis
+                        : Math.min(
+                            actualMillis - run.clockPauseMillis,
+                            truth.observer.lastPlanCommitMillis))
+                    - ExpectedCoverage.TOLERANCE_MILLIS
             && Certainty.of(
                     run.isStoppedByUser()
                         && truth.failures.isEmpty()

@@ -245,7 +245,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             .filter(node -> !isLostBefore(node.machine(), dueMillis))
             .toList();
     require(
-        database.hasHungCheck
+        database.hungChecks.containsAny(dueMillis - RunTruth.DETECTION_MILLIS, decisionMillis)
             || awaitsAgentToStart(database, dueMillis)
             || remainingNodes.stream()
                 .anyMatch(
@@ -315,6 +315,24 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
         condition);
   }
 
+  /** A fault waits only for a coordinator, a majority of the recorders, and its nodes' agents. */
+  private boolean mayDelayFault(InjectedFailure failure, SimulatedDatabase database) {
+    boolean hitsNodeMachine =
+        truth
+            .streamNodes(database)
+            .anyMatch(
+                node ->
+                    failure.hidesAgent(node.machine())
+                        || ((failure.victim() == Victim.NODE
+                                || failure.kind() == FailureKind.FAILING_UNDO)
+                            && failure.machine().equals(node.machine())));
+    return hitsNodeMachine
+        || truth.disturbsCoordinator(failure)
+        || failure.kind() == FailureKind.FULL_DISK
+        || (truth.hitsRecorder(failure)
+            && truth.hasFailure(other -> !other.equals(failure) && truth.hitsRecorder(other)));
+  }
+
   private boolean hasFixedFaultNear(ScheduledFault fault, Set<TargetRole> roles) {
     return truth.schedule.stream()
         .anyMatch(
@@ -349,10 +367,9 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
     long dueMillis = toVirtualMillis(fault.startMillis());
     if (!fault.skippable()
         || computeLatestStartMillis(fault) >= truth.observer.workloadEndMillis
-        || hasFailureNear(
-            fault,
-            failure -> failure.victim() != Victim.CHECKER && failure.victim() != Victim.STANDBY)
-        || hasFixedFaultNear(fault, EnumSet.complementOf(EnumSet.of(TargetRole.CHECKER)))
+        || hasFailureNear(fault, failure -> mayDelayFault(failure, database))
+        || hasFixedFaultNear(
+            fault, EnumSet.complementOf(EnumSet.of(TargetRole.CHECKER, TargetRole.WORKER)))
         || truth.streamNodes(database).anyMatch(node -> truth.hasLostDisk(node.machine()))
         || lacksCoordinator(database, dueMillis - RunTruth.DETECTION_MILLIS, dueMillis)
         || run.isStoppedByUser()) {

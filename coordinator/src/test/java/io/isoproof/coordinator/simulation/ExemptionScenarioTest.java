@@ -84,6 +84,22 @@ class ExemptionScenarioTest {
   }
 
   @Test
+  void nodeIsSweptIfItsAgentReturnsAndHealsItsFaultAfterTheLastSweep() {
+    injector.scheduleMachineFailure(26_000, "node-3", FailureKind.BROKEN_ROUTE, PERMANENT);
+    repairAfterSweep();
+
+    awaitPass(Status.PASSED);
+  }
+
+  private void repairAfterSweep() {
+    if (run.observer.hasFinishedSweep(0)) {
+      injector.repairAll();
+    } else {
+      simulator.scheduleAction(SimulatedFleet.TICK_MILLIS, this::repairAfterSweep);
+    }
+  }
+
+  @Test
   void unreadableNodeStaysExemptAfterItsFaultHeals() {
     run.database.hasUnreadableNode = true;
     run.scheduleInPhase(RunPhase.SWEEPING, 0, injector::repairAll);

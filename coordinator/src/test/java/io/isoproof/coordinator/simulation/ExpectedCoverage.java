@@ -107,7 +107,7 @@ record ExpectedCoverage(RunTruth truth) {
   Certainty lacksFaults() {
     List<PlannedFault> faults = listPlannedFaults();
     if (faults.isEmpty()) {
-      return Certainty.of(!truth.log.getSkippedFaults().isEmpty());
+      return Certainty.of(!listExcusedSkips().isEmpty());
     }
     Map<FaultKind, Certainty> effectByKind =
         faults.stream()
@@ -119,12 +119,12 @@ record ExpectedCoverage(RunTruth truth) {
                     PlannedFault::clusterIndex, PlannedFault::effective, Certainty::or));
     Certainty skipsTooMany = Certainty.NO;
     if (!hasFailingStuckFault()) {
-      for (FaultSkipped skip : truth.log.getSkippedFaults()) {
+      for (FaultSkipped skip : listExcusedSkips()) {
         effectByCluster.putIfAbsent(getClusterIndex(skip.faultId()), Certainty.NO);
         effectByKind.putIfAbsent(
             truth.schedule.get(skip.faultId() - 1).specification().kind(), Certainty.NO);
       }
-      int scheduledCount = faults.size() + truth.log.getSkippedFaults().size();
+      int scheduledCount = faults.size() + listExcusedSkips().size();
       skipsTooMany =
           Certainty.of(
               isBelowFloor(countFaults(faults, Certainty.MAYBE), scheduledCount),
@@ -168,12 +168,34 @@ record ExpectedCoverage(RunTruth truth) {
     return faults.stream().filter(fault -> fault.effective().compareTo(minimum) >= 0).count();
   }
 
-  /** Returns the faults of the database that were due and not skipped. */
+  /** Returns the skips that leave the plan, because a recovery is within its timeouts or stuck. */
+  List<FaultSkipped> listExcusedSkips() {
+    return truth.log.getSkippedFaults().stream().filter(this::isExcused).toList();
+  }
+
+  private boolean isExcused(FaultSkipped skip) {
+    var timeouts = truth.run.configuration.timeouts();
+    long minEndMillis =
+        truth.schedule.get(skip.faultId() - 1).startMillis()
+            - timeouts.heal().plus(timeouts.recovery().multipliedBy(2)).toMillis();
+    return minEndMillis <= 0
+        || truth.log.getFaults().stream()
+            .filter(fault -> fault.id() < skip.faultId())
+            .filter(fault -> fault.specification().role() == TargetRole.DATABASE)
+            .filter(fault -> getClusterIndex(fault.id()) == getClusterIndex(skip.faultId()))
+            .anyMatch(
+                fault -> {
+                  ScheduledFault scheduled = truth.schedule.get(fault.id() - 1);
+                  return scheduled.startMillis() + scheduled.durationMillis() >= minEndMillis
+                      || (truth.log.getStuckFaults().contains(fault)
+                          && fault.stuckParts().stream().anyMatch(part -> !part.lost()));
+                });
+  }
+
+  /** Returns the faults of the database that were due, and that no skip took out of the plan. */
   List<PlannedFault> listPlannedFaults() {
     Set<Integer> skippedIds =
-        truth.log.getSkippedFaults().stream()
-            .map(skip -> skip.faultId())
-            .collect(Collectors.toSet());
+        listExcusedSkips().stream().map(skip -> skip.faultId()).collect(Collectors.toSet());
     return IntStream.rangeClosed(1, truth.schedule.size())
         .filter(id -> !skippedIds.contains(id))
         .filter(id -> truth.schedule.get(id - 1).specification().role() == TargetRole.DATABASE)

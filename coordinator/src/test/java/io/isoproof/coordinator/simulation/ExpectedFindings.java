@@ -73,7 +73,9 @@ record ExpectedFindings(RunTruth truth) {
     return switch (database.defect) {
       case ANOMALY -> Certainty.of(database.isAbortedValueRead());
       case LOST_WRITE, LOSES_WRITES_IN_REBOOT ->
-          Certainty.of(sweeps() && truth.canCommit(database) == Certainty.YES, true);
+          Certainty.of(
+              sweeps() && truth.canCommit(database) == Certainty.YES && database.canReadLostKey(0),
+              true);
       case DIVERGED_REPLICA -> Certainty.of(false, database.canReadDefectiveNode());
       default -> NO;
     };
@@ -90,9 +92,15 @@ record ExpectedFindings(RunTruth truth) {
         hidesAppends(database)
             || (isDiverged(node)
                 && !isRepairedByReboot(node)
+                && !mayReadKeyElsewhere(node)
                 && !isBrokenAfterSweep(database)
                 && (!truth.mayBeExempt(node) || (sweeps() && wasSeenToLag(node))));
     return Certainty.of((sweeps() && hasLoss) || (isJudged && isUnconverged));
+  }
+
+  /** Returns whether the node's unreadable keys may be older ones, which any node may serve. */
+  private boolean mayReadKeyElsewhere(Node node) {
+    return node.database().hasUnreadableKey(node.index()) && !truth.run.readsEveryKeyOnEveryNode();
   }
 
   /** Returns whether a restart broke the node only after its cluster's last sweep. */
@@ -208,7 +216,27 @@ record ExpectedFindings(RunTruth truth) {
 
   Certainty failsSweep(SimulatedDatabase database) {
     // Lost appends that cannot be confirmed leave it unfinished too.
-    return sweeps() ? truth.canCommit(database).negate() : NO;
+    return sweeps() ? truth.canCommit(database).negate().or(hasUnreadableKey(database)) : NO;
+  }
+
+  /** Returns whether some key fails on every node that the sweep must read. */
+  private Certainty hasUnreadableKey(SimulatedDatabase database) {
+    return Certainty.of(
+        failsReads(truth.streamNodes(database).findFirst().orElseThrow()),
+        truth.streamNodes(database).anyMatch(this::failsReads)
+            && truth
+                .streamNodes(database)
+                .allMatch(
+                    node ->
+                        failsReads(node)
+                            || database.isUnreadable(node.index())
+                            || truth.mayBeExempt(node)));
+  }
+
+  /** Returns whether the node fails the sweep's reads of some or all keys, although it is ready. */
+  private boolean failsReads(Node node) {
+    return node.database().hasUnreadableKey(node.index())
+        || (node.isDefective() && node.database().hasOccurred(DatabaseDefect.REFUSES_READS));
   }
 
   /** Returns whether a check cannot see a node that is neither lost nor stuck. */
@@ -487,7 +515,7 @@ record ExpectedFindings(RunTruth truth) {
       return false;
     }
     return truth.isBroken(node)
-        || (database.hasOccurred(DatabaseDefect.REFUSES_READS) && !database.hasUnreadableNode)
+        || (failsReads(node) && !database.hasUnreadableNode)
         || (database.canReadDefectiveNode() && database.lacksRecentAppend());
   }
 
@@ -498,6 +526,9 @@ record ExpectedFindings(RunTruth truth) {
     if (database.hasOccurred(DatabaseDefect.HANGS)
         || (database.hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS) && database.pinsReads)) {
       return MAYBE;
+    }
+    if (database.hasUnreadableKey(0)) {
+      return Certainty.of(completes == Certainty.YES && truth.isUndisturbed(), true);
     }
     if (!isDiverged(node)) {
       boolean hidesAppend =
@@ -517,6 +548,7 @@ record ExpectedFindings(RunTruth truth) {
             && isStuck(node) == NO
             && !isListedAsStuck(node)
             && !mayLeaveUnchecked(node)
+            && !mayReadKeyElsewhere(node)
             && !isSweepAbandoned(database),
         true);
   }

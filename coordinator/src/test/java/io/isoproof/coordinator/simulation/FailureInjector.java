@@ -179,7 +179,7 @@ final class FailureInjector {
                 simulator.drawInteger(0, 3_000),
                 () -> injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
           }
-          SimulatedNode node = database.getNode(SimulatedDatabase.DEFECTIVE_NODE_INDEX);
+          SimulatedNode node = database.getNode(database.defectiveNodeIndex);
           if (node != null && hitsAgent) {
             injectProcessFailure(Victim.AGENT, node.machine.getAgent(), kind, durationMillis);
           } else if (node != null) {
@@ -206,24 +206,50 @@ final class FailureInjector {
   }
 
   private void injectFailuresDuringFault() {
+    runDuringFault(
+        2,
+        machines -> {
+          injectMachineFailure(machines.getFirst(), FailureKind.CRASH, PERMANENT);
+          injectMachineFailure(
+              machines.getLast(),
+              simulator.drawElement(List.of(FailureKind.FAILING_UNDO, FailureKind.BROKEN_ROUTE)),
+              PERMANENT);
+        });
+  }
+
+  /** Passes the machines of the next fault that is in effect on at least {@code minCount}. */
+  private void runDuringFault(int minCount, Consumer<List<SimulatedMachine>> action) {
     for (long faultId : run.listEffectiveFaultIds()) {
       List<SimulatedMachine> machines =
           run.fleet.machines.stream()
               .filter(machine -> run.getHost(machine) != null)
               .filter(machine -> run.getHost(machine).listEffectiveFaultIds().contains(faultId))
               .toList();
-      if (machines.size() > 1) {
-        injectMachineFailure(machines.getFirst(), FailureKind.CRASH, PERMANENT);
-        injectMachineFailure(
-            machines.getLast(),
-            simulator.drawElement(List.of(FailureKind.FAILING_UNDO, FailureKind.BROKEN_ROUTE)),
-            PERMANENT);
+      if (machines.size() >= minCount) {
+        action.accept(machines);
         return;
       }
     }
     if (run.getPhase() == RunPhase.RUNNING && run.isActive()) {
-      simulator.scheduleAction(SimulatedFleet.TICK_MILLIS, this::injectFailuresDuringFault);
+      simulator.scheduleAction(SimulatedFleet.TICK_MILLIS, () -> runDuringFault(minCount, action));
     }
+  }
+
+  /** Keeps the agent of a fault in the first 20 s from healing it for over two minutes. */
+  void scheduleLongStuckFault() {
+    run.scheduleInPhase(
+        RunPhase.RUNNING, simulator.drawInteger(0, 20_000), this::injectLongStuckFault);
+  }
+
+  private void injectLongStuckFault() {
+    int durationMillis = simulator.drawInteger(130_000, 170_000);
+    runDuringFault(
+        1,
+        machines ->
+            injectMachineFailure(
+                machines.getLast(),
+                simulator.drawElement(List.of(FailureKind.FAILING_UNDO, FailureKind.BROKEN_ROUTE)),
+                durationMillis));
   }
 
   /** Schedules a takeover, or the death of the whole harness, at some step of the sweep. */

@@ -57,13 +57,18 @@ final class MutatingClassLoader extends ClassLoader {
   private final Predicate<String> isMutated;
   private final LongFunction<String> finder;
 
-  @SuppressWarnings("unchecked") // It is this loader's ViolationFinder.
   MutatingClassLoader(Predicate<String> isMutated) throws ReflectiveOperationException {
+    this(isMutated, ViolationFinder.class);
+  }
+
+  /** Runs the schedules of {@code finderClass}, which works as {@link ViolationFinder} does. */
+  @SuppressWarnings("unchecked") // It is this loader's copy of finderClass.
+  MutatingClassLoader(
+      Predicate<String> isMutated, Class<? extends LongFunction<String>> finderClass)
+      throws ReflectiveOperationException {
     super(MutatingClassLoader.class.getClassLoader());
     this.isMutated = isMutated;
-    finder =
-        (LongFunction<String>)
-            loadClass(ViolationFinder.class.getName()).getConstructor().newInstance();
+    finder = (LongFunction<String>) loadClass(finderClass.getName()).getConstructor().newInstance();
   }
 
   ScheduleResult runSchedule(long seed, int mutant) {

@@ -28,6 +28,7 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
     Set<RunOutcome.Kind> expectedKinds = expected.listOutcomes();
     run.simulator.addTrace("expected " + expected.evaluateRows() + expected.evaluateHealthChecks());
     if (run.databases.stream().noneMatch(SimulatedDatabase::hasDefectOccurred)
+        && run.databases.stream().noneMatch(SimulatedDatabase::hasUnreadableKey)
         && run.configuration.health().maxOutage() == null) {
       assertThat(kinds)
           .as("a correct database is never blamed")

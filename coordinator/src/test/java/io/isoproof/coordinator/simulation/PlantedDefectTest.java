@@ -2,8 +2,13 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.coordinator.sweep.ClusterSweep;
+import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.RunPhase;
+import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,14 +30,7 @@ class PlantedDefectTest {
       String className, String methodName, boolean result, String expectedViolation)
       throws Exception {
     MutatingClassLoader loader = new MutatingClassLoader(("io.isoproof." + className)::equals);
-    loader.loadClass("io.isoproof." + className);
-    int site =
-        loader.sites.stream()
-            .map(each -> !each.isBranch() && each.methodName().equals(methodName))
-            .toList()
-            .indexOf(true);
-    assertThat(site).as("the index of %s", methodName).isNotNegative();
-    int mutant = 2 * site + (result ? 1 : 0);
+    int mutant = findMutant(loader, "io.isoproof." + className, methodName, result);
 
     assertThat(
             LongStream.range(0, MAX_SCHEDULE_COUNT)
@@ -54,12 +52,64 @@ class PlantedDefectTest {
     "coordinator.run.ReadinessProbe, pollReadiness, true, must be one of",
     "coordinator.supervisor.Supervisors, isNodeExempt, false, must be one of [VALID]",
     "coordinator.run.MachineMonitor, isLost, false, must be one of [VALID]",
-    "coordinator.sweep.ClusterSweep, restoreEvidence, false, ends as",
     "coordinator.supervisor.WorkerSupervisor, moveCutOffProcesses, false, needs no heal"
   })
   void mutantViolatesAnInvariantInRareSchedules(
       String className, String methodName, boolean result, String expectedViolation)
       throws Exception {
     mutantViolatesAnInvariant(className, methodName, result, expectedViolation);
+  }
+
+  @Test
+  void successorWithoutItsPredecessorsEvidenceViolatesAnInvariant() throws Exception {
+    String className = ClusterSweep.class.getName();
+    MutatingClassLoader loader =
+        new MutatingClassLoader(className::equals, TakeoverAfterFailedNode.class);
+    int mutant = findMutant(loader, className, "restoreEvidence", false);
+
+    assertThat(new TakeoverAfterFailedNode().apply(1)).isEmpty();
+    assertThat(loader.runSchedule(1, mutant).violation()).contains("was failed ends as exempt");
+  }
+
+  private static int findMutant(
+      MutatingClassLoader loader, String className, String methodName, boolean result)
+      throws ClassNotFoundException {
+    loader.loadClass(className);
+    int site =
+        loader.sites.stream()
+            .map(each -> !each.isBranch() && each.methodName().equals(methodName))
+            .toList()
+            .indexOf(true);
+    assertThat(site).as("the index of %s", methodName).isNotNegative();
+    return 2 * site + (result ? 1 : 0);
+  }
+
+  /** The coordinator and a node's machine crash once an unfinished sweep has failed that node. */
+  public static final class TakeoverAfterFailedNode extends SweepScenario
+      implements LongFunction<String> {
+    @Override
+    public String apply(long seed) {
+      try (fleet) {
+        startRun(DatabaseDefect.REFUSES_READS);
+        run.queryMillis = 2_000;
+        runWhen(
+            () ->
+                run.hasStartedPhase(RunPhase.SWEEPING)
+                    && run.readLog().listSweeps().getLast().nodes().stream()
+                        .anyMatch(node -> node.status() == ClusterSwept.Status.FAILED),
+            () -> {
+              failNodeMachine(
+                  SimulatedDatabase.DEFECTIVE_NODE_NAME,
+                  FailureInjector.FailureKind.CRASH,
+                  PERMANENT);
+              crashCoordinator();
+            });
+        run.awaitEnd();
+        new OutcomeOracle(run, new RunTruth(run, injector, false)).checkOutcomes();
+        return "";
+      } catch (AssertionError e) {
+        return e.toString();
+      }
+    }
   }
 }

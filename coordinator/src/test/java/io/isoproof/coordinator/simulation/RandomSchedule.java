@@ -13,6 +13,8 @@ import java.util.function.BiConsumer;
 
 /** One seed's simulation: a run with harness failures, a heal if it needs one, and the next run. */
 final class RandomSchedule implements AutoCloseable {
+  static final String SKIP_LIMIT_LABEL = "a skip after the time limit";
+
   final Simulator simulator;
 
   /** What happened, in terms that are counted over many schedules. */
@@ -20,11 +22,20 @@ final class RandomSchedule implements AutoCloseable {
 
   private final long seed;
   private final int clusterCount;
+  private final ScheduleVariation variation;
   private final SimulatedFleet fleet;
 
   RandomSchedule(long seed) {
+    this(seed, /* isVaried= */ true);
+  }
+
+  RandomSchedule(long seed, boolean isVaried) {
     this.seed = seed;
     simulator = new Simulator(seed);
+    variation =
+        isVaried
+            ? ScheduleVariation.drawVariation(simulator.variationRandom)
+            : ScheduleVariation.NONE;
     clusterCount = simulator.drawElement(List.of(1, 1, 1, 2, 2, 3));
     SimulatedFleet.Layout layout =
         simulator.drawBoolean(0.4)
@@ -35,7 +46,9 @@ final class RandomSchedule implements AutoCloseable {
             simulator, layout, layout != SimulatedFleet.Layout.LOCAL && simulator.drawBoolean(0.5));
     if (layout == SimulatedFleet.Layout.DEDICATED && simulator.drawBoolean(0.6)) {
       fleet.addMachines(
-          "extra-node-", SimulatedDatabase.NODE_COUNT * (clusterCount - 1), Role.NODE);
+          "extra-node-",
+          variation.nodeCount() * clusterCount - SimulatedDatabase.NODE_COUNT,
+          Role.NODE);
     }
     if (layout == SimulatedFleet.Layout.DEDICATED && simulator.drawBoolean(0.5)) {
       fleet.addMachines("spare-", 1, Role.RECORDER, Role.CHECKER);
@@ -54,7 +67,7 @@ final class RandomSchedule implements AutoCloseable {
 
   /** As {@link #runSchedule()}, with the failures of {@code failureScheduler}. */
   void runSchedule(BiConsumer<SimulatedRun, FailureInjector> failureScheduler) {
-    SimulatedRun run = new RandomTest(simulator, fleet, clusterCount).startRun(seed);
+    SimulatedRun run = new RandomTest(simulator, fleet, clusterCount, variation).startRun(seed);
     FailureInjector injector = new FailureInjector(run);
     failureScheduler.accept(run, injector);
     if (simulator.drawBoolean(0.04)) {
@@ -69,7 +82,12 @@ final class RandomSchedule implements AutoCloseable {
     }
     boolean healed = run.healRun();
     run.observer.stopSampling();
-    boolean isExact = new OutcomeOracle(run, new RunTruth(run, injector, healed)).checkOutcomes();
+    RunTruth truth = new RunTruth(run, injector, healed);
+    boolean isExact = new OutcomeOracle(run, truth).checkOutcomes();
+    if (new ExpectedCoverage(truth).listExcusedSkips().size()
+        < truth.log.getSkippedFaults().size()) {
+      labels.add(SKIP_LIMIT_LABEL);
+    }
     injector.failures.forEach(
         failure -> labels.add(formatLabel(failure.victim(), failure.kind(), failure.phase())));
     labels.add(
@@ -83,6 +101,9 @@ final class RandomSchedule implements AutoCloseable {
   }
 
   private void scheduleFailures(SimulatedRun run, FailureInjector injector) {
+    if (variation.isLong() && simulator.variationRandom.nextBoolean()) {
+      injector.scheduleLongStuckFault();
+    }
     if (run.databases.stream()
         .anyMatch(database -> database.defect == DatabaseDefect.LOSES_WRITES_IN_REBOOT)) {
       injector.scheduleReboot();

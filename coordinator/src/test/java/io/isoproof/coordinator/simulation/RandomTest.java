@@ -9,13 +9,15 @@ import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
+import io.isoproof.workload.generator.KeySpace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Draws a test file, a plugin and a database for each cluster, and starts their run. */
-record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
+record RandomTest(
+    Simulator simulator, SimulatedFleet fleet, int clusterCount, ScheduleVariation variation) {
   /** These take the sweep through its later steps, so they are drawn more often. */
   private static final List<DatabaseDefect> SWEEP_DEFECTS =
       List.of(
@@ -24,8 +26,11 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
           DatabaseDefect.STALLED_REPLICA,
           DatabaseDefect.HIDES_LAST_APPENDS);
 
+  private static final List<DatabaseDefect> REPLICA_DEFECTS =
+      List.of(DatabaseDefect.STALLED_REPLICA, DatabaseDefect.DIVERGED_REPLICA);
+
   SimulatedRun startRun(long seed) {
-    int durationSeconds = simulator.drawInteger(16, 24);
+    int durationSeconds = simulator.drawInteger(16, 24) + (variation.isLong() ? 180 : 0);
     List<DatabaseDefect> defects = drawDefects();
     TestConfiguration configuration =
         SimulatedRun.createConfiguration(
@@ -34,7 +39,8 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
             clusterCount * simulator.drawInteger(1, clusterCount == 1 ? 3 : 2),
             drawFaults(defects, 1_000 * durationSeconds),
             clusterCount,
-            drawOptions(seed));
+            drawOptions(seed),
+            variation.nodeCount());
     SimulatedRun run = new SimulatedRun(fleet, configuration, defects);
     boolean pinsReads = simulator.drawBoolean(0.75);
     run.hasCrashPatterns = simulator.drawBoolean(0.7);
@@ -74,6 +80,9 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
                         simulator.drawBoolean(0.35)
                             ? SWEEP_DEFECTS
                             : List.of(DatabaseDefect.values())))
+        .map(
+            defect ->
+                hasReplica() || !REPLICA_DEFECTS.contains(defect) ? defect : DatabaseDefect.NONE)
         .limit(clusterCount)
         .toList();
   }
@@ -105,6 +114,31 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
     if (fleet.layout != SimulatedFleet.Layout.LOCAL && simulator.drawBoolean(0.08)) {
       database.cutOffMachine = simulator.drawElement(fleet.machines);
     }
+    if (!hasReplica()) {
+      database.lagMillis = 0;
+      database.alsoStalls = false;
+      database.hasUnreadableNode = false;
+    }
+    if (variation.hasUnreadableKeys()) {
+      drawUnreadableKeys(database);
+    }
+  }
+
+  private boolean hasReplica() {
+    return variation.nodeCount() > 1;
+  }
+
+  /** Makes adjacent keys fail on the last node, or on all. */
+  private void drawUnreadableKeys(SimulatedDatabase database) {
+    long firstKey =
+        KeySpace.computeFirstKey(database.clusterIndex) + simulator.variationRandom.nextInt(8);
+    long endKey = firstKey + simulator.variationRandom.nextInt(1, 10);
+    int firstNodeIndex = simulator.variationRandom.nextBoolean() ? 0 : database.defectiveNodeIndex;
+    database.failsRead =
+        (nodeIndex, key) -> nodeIndex >= firstNodeIndex && key >= firstKey && key < endKey;
+    simulator.addTrace(
+        "keys %d to %d are unreadable from node index %d on"
+            .formatted(firstKey, endKey - 1, firstNodeIndex));
   }
 
   private int drawUpTo(int usualMaxMillis, int rareMaxMillis) {
@@ -117,8 +151,7 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
       fixedFaults.add(
           drawTimes(
               new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.ONE)
-                  .withTargets(
-                      TargetSelector.NAMED, List.of(SimulatedDatabase.DEFECTIVE_NODE_NAME))));
+                  .withTargets(TargetSelector.NAMED, List.of("n" + variation.nodeCount()))));
     }
     if (simulator.drawBoolean(0.3)) {
       TargetRole role = simulator.drawElement(List.of(TargetRole.values()));
@@ -147,6 +180,7 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
       randomFaults.remove(simulator.drawInteger(0, 3));
       randomFaults.remove(simulator.drawInteger(0, 2));
     }
+    randomFaults.removeIf(fault -> !canApply(fault.kind(), fault.role()));
     return new ScheduleOptions(
         !hasLongFault && simulator.drawBoolean(0.7) ? randomFaults : List.of(),
         Duration.ofSeconds(3),
@@ -154,10 +188,16 @@ record RandomTest(Simulator simulator, SimulatedFleet fleet, int clusterCount) {
         fixedFaults);
   }
 
+  /** A test file cannot partition a cluster of one node. */
+  private boolean canApply(FaultKind kind, TargetRole role) {
+    return role.supportsKind(kind)
+        && (hasReplica() || role != TargetRole.DATABASE || kind != FaultKind.PARTITION);
+  }
+
   private FaultKind drawKind(TargetRole role) {
     return simulator.drawElement(
         Stream.of(FaultKind.CRASH, FaultKind.PAUSE, FaultKind.PARTITION)
-            .filter(role::supportsKind)
+            .filter(kind -> canApply(kind, role))
             .toList());
   }
 

@@ -60,6 +60,9 @@ final class RunObserver {
 
   long firstRecordMillis = -1;
 
+  /** The plan's latest time at which a worker process committed, on its own clock. */
+  long lastPlanCommitMillis;
+
   /** When each cluster first finished its sweep. */
   final Map<Integer, Long> firstSweptMillisByCluster = new HashMap<>();
 
@@ -75,7 +78,7 @@ final class RunObserver {
   /** How many requests to stop have reached a worker process after a task of the sweep. */
   int lateStopCount;
 
-  /** The faults that were logged as healed after the sweep of their cluster had finished. */
+  /** The faults that were logged as healed when a finished sweep could no longer be repeated. */
   final Set<Integer> lateHealIds = new HashSet<>();
 
   final Set<Integer> clustersWithLoggedConfirmation = new HashSet<>();
@@ -97,22 +100,23 @@ final class RunObserver {
   private final Set<Long> confirmedFaultIds = new HashSet<>();
   private final Set<Integer> sweptClusters = new HashSet<>();
   private final Set<ClusterSwept> loggedSweeps = new HashSet<>();
+  private boolean hasFinalStopStarted;
   private boolean stopped;
 
   RunObserver(SimulatedRun run) {
     this.run = run;
-    clusters = run.databases.stream().map(_ -> createClusterSamples()).toList();
+    clusters = run.databases.stream().map(RunObserver::createClusterSamples).toList();
     run.simulator.scheduleAction(0, this::sampleState);
   }
 
-  private static ClusterSamples createClusterSamples() {
+  private static ClusterSamples createClusterSamples(SimulatedDatabase database) {
     return new ClusterSamples(
         new TickSet(),
         new TickSet(),
         new TickSet(),
         new TickSet(),
         Stream.generate(() -> new NodeSamples(new TickSet(), new TickSet(), new TickSet()))
-            .limit(SimulatedDatabase.NODE_COUNT)
+            .limit(database.nodeCount)
             .toList());
   }
 
@@ -142,6 +146,7 @@ final class RunObserver {
   /** Takes a commit's time on the clock of its worker, which a pause of the plan does not stop. */
   void observePlanCommit(SimulatedWorker worker, long workloadMillis) {
     planCommitsByWorker.computeIfAbsent(worker, _ -> new TickSet()).addSample(workloadMillis, true);
+    lastPlanCommitMillis = Math.max(lastPlanCommitMillis, workloadMillis);
     TickSet commits = getSamples(worker.database).planCommits();
     commits.addSample(workloadMillis, true);
     commits.addSample(
@@ -159,9 +164,11 @@ final class RunObserver {
       observationEndMillis = logEndMillis;
     }
     firstRecordMillis = firstRecordMillis < 0 ? logEndMillis : firstRecordMillis;
+    hasFinalStopStarted |= record instanceof ControlRecord.FinalStopStarted;
     if (record instanceof FaultRecord fault
         && fault.state() == FaultState.HEALED
-        && sweptClusters.contains(fault.specification().computeClusterIndex())) {
+        && sweptClusters.contains(fault.specification().computeClusterIndex())
+        && (hasFinalStopStarted || run.recorders.areWorkerStreamsClosed() || !hasFinalStop())) {
       lateHealIds.add(fault.id());
     }
     if (record instanceof FaultRecord fault
@@ -187,6 +194,11 @@ final class RunObserver {
       workloadEndMillis = logEndMillis;
       attemptStartMillis = logEndMillis;
     }
+  }
+
+  private boolean hasFinalStop() {
+    return run.configuration.health().nodeExits()
+        || !run.configuration.health().logPatterns().isEmpty();
   }
 
   boolean hasFinishedSweep(int clusterIndex) {
@@ -240,7 +252,7 @@ final class RunObserver {
     }
     for (SimulatedDatabase database : run.databases) {
       ClusterSamples samples = getSamples(database);
-      for (int index = 0; index < SimulatedDatabase.NODE_COUNT; index++) {
+      for (int index = 0; index < database.nodeCount; index++) {
         SimulatedNode node = database.getNode(index);
         NodeSamples nodeSamples = samples.nodes().get(index);
         nodeSamples

@@ -49,7 +49,7 @@ class RunSimulationTest {
 
     labelCounts.forEach(
         (label, count) -> {
-          if (label.startsWith("outcome")) {
+          if (label.startsWith("outcome") || label.equals(RandomSchedule.SKIP_LIMIT_LABEL)) {
             System.out.println(label + ": " + count);
           }
         });
@@ -113,134 +113,134 @@ class RunSimulationTest {
   /** One host fails a read and then loses its worker process, and the other has a broken route. */
   @Test
   void transientReadFailureIsNoEvidenceAgainstANode() {
-    assertThat(runSchedule(567_901, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(567_901);
   }
 
   @ParameterizedTest
   @ValueSource(
       longs = {1_003_178, 1_004_277, 1_033_946, 1_047_159, 1_060_419, 2_006_966, 2_012_177})
   void faultThatItsLastAgentAppliesOutsideTheWorkloadIsNoCoverage(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1_003_892, 1_005_654})
   void nodeWhoseHangARebootEndsInTimeDoesNotFailConvergence(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1_087_953, 2_010_631})
   void nodeUnderAStuckPartitionIsNotRead(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1_110_582})
   void machineWithBrokenRoutesToTwoOthersMayBeLost(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1_088_593})
   void runThatIsReopenedBeforeItsWorkloadIsJudgedOnThatWorkload(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_004_495})
   void faultAfterAPauseOfThePlanIsOnTime(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1_015_985, 1_034_482})
   void failedStandbyDelaysARunWithoutAnotherCoordinator(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_020_287})
   void faultIsNotSkippedForACheckThatPrecedesTheEndOfAPartition(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_050_725, 2_050_913, 2_062_287})
   void sweepThatAReturningMachineRestartsIsTimedFromThatReturn(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1_105})
   void healReplacesARecorderWhoseMoveItHasMissed(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_029_051})
   void fullDiskEndsTheSweepOfAnInvalidRunBeforeANodeFails(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_060_968})
   void unpinnedReadsAwaitANodeThatNoAgentHasReported(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_050_865})
   void stopBeforeTheFirstSampleOfASuccessorEndsTheWorkload(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_041_478, 2_046_494})
   void eventsAfterTheResultsOfACoordinatorDoNotDateTheWorkload(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_044_795, 2_052_765})
   void nodesOfABrokenClusterWithALostMachineGetTheDocumentedStatuses(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_067_828})
   void inheritedIntentIsStuckOnAFullDisk(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_044_210})
   void faultIsSkippedWhileANodeRecoversFromAReboot(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_043_818})
   void intentWithoutAgentsSkipsNoFault(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_048_470})
   void faultOfAClusterThatIsStillStartingMayBeSkipped(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_078_368})
   void divergedReplicaThatIsLostAfterAnIncompleteReadIsLagging(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {2_100_273})
   void historyOmitsAMachineThatIsFoundLostAfterTheSealRequest(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertNoViolation(seed);
   }
 
   @Test
@@ -257,8 +257,19 @@ class RunSimulationTest {
     }
   }
 
+  /** Runs {@code seed} without a {@link ScheduleVariation}. */
+  private static void assertNoViolation(long seed) {
+    assertThat(runSchedule(seed, /* isVaried= */ false, RandomSchedule::runSchedule).violation())
+        .isNull();
+  }
+
   private static ScheduleResult runSchedule(long seed, Consumer<RandomSchedule> runner) {
-    RandomSchedule schedule = new RandomSchedule(seed);
+    return runSchedule(seed, /* isVaried= */ true, runner);
+  }
+
+  private static ScheduleResult runSchedule(
+      long seed, boolean isVaried, Consumer<RandomSchedule> runner) {
+    RandomSchedule schedule = new RandomSchedule(seed, isVaried);
     try (schedule) {
       runner.accept(schedule);
       return new ScheduleResult(schedule.labels, null);

@@ -22,7 +22,7 @@ final class RunTruth {
   /** One database node, wherever it ran. */
   record Node(String name, SimulatedDatabase database, int index, SimulatedMachine machine) {
     boolean isDefective() {
-      return index == SimulatedDatabase.DEFECTIVE_NODE_INDEX;
+      return index == database.defectiveNodeIndex;
     }
   }
 
@@ -143,6 +143,12 @@ final class RunTruth {
         || (failure.silencesMachine() && run.fleet.coordinatorMachines.contains(failure.machine()));
   }
 
+  boolean hitsRecorder(InjectedFailure failure) {
+    return failure.victim() == Victim.RECORDER
+        || ((failure.silencesMachine() || failure.kind() == FailureKind.BROKEN_ROUTE)
+            && failure.machine().roles.contains(Role.RECORDER));
+  }
+
   /** Returns whether the machine lost its agent's directory before the end of the log. */
   boolean hasLostDisk(SimulatedMachine machine) {
     return hasFailure(
@@ -179,6 +185,11 @@ final class RunTruth {
     return mayHaveBeenLost(node.machine()) || hasLostDisk(node.machine());
   }
 
+  /** Only the loss of most nodes shortens a wait, because some databases commit with half. */
+  boolean losesHalfOfNodes(SimulatedDatabase database) {
+    return 2 * streamNodes(database).filter(this::mayBeExempt).count() == database.nodeCount;
+  }
+
   /** Returns whether {@code failure} silences its machine until the end of the log. */
   boolean isLoss(InjectedFailure failure) {
     return failure.silencesMachine() && getEndMillis(failure) >= endMillis && hasWitnesses();
@@ -210,7 +221,8 @@ final class RunTruth {
       return Certainty.NO;
     }
     return Certainty.of(
-        streamNodes(database).filter(node -> isImpaired(node) || isBroken(node)).count() <= 1
+        streamNodes(database).filter(node -> isImpaired(node) || isBroken(node)).count()
+                <= (database.nodeCount - 1) / 2
             && (!healed
                 || (database.hasMarker()
                     && database.lagMillis < run.configuration.timeouts().recovery().toMillis())),
@@ -240,7 +252,20 @@ final class RunTruth {
         failures.stream().filter(failure -> failure.phase() == RunPhase.STARTING).toList();
     return !run.hasWorkloadStarted()
         && (early.size() > 1
-            || early.stream().anyMatch(failure -> !isTolerated(failure) || lacksRecorder(failure)));
+            || early.stream()
+                .anyMatch(
+                    failure ->
+                        !isTolerated(failure)
+                            || lacksRecorder(failure)
+                            || run.databases.stream()
+                                .allMatch(database -> preventsQuorum(failure, database))));
+  }
+
+  /** Returns whether {@code failure} keeps at least half of the cluster's nodes from starting. */
+  private boolean preventsQuorum(InjectedFailure failure, SimulatedDatabase database) {
+    return failure.isLong()
+        && 2 * streamNodes(database).filter(node -> failure.hidesAgent(node.machine())).count()
+            >= database.nodeCount;
   }
 
   /** Returns whether the failure took one of only three recorder machines before the run did. */

@@ -165,7 +165,7 @@ final class SimulatedAgent extends SimulatedProcess implements AgentHost {
   @Override
   public List<RunFile> listFiles(AgentRequest.ListFiles request) {
     SimulatedRunHost host = machine.runHostsById.get(request.runId());
-    return host == null ? List.of() : host.listLogFiles();
+    return host == null || !request.path().startsWith("logs") ? List.of() : host.listLogFiles();
   }
 
   @Override

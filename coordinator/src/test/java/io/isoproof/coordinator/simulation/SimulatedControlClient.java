@@ -58,7 +58,12 @@ final class SimulatedControlClient implements ControlClient {
         addOperation(
             null,
             () -> {
+              int recordCount = recorders.getRecords().size();
               ControlClient.Takeover takeover = recorders.grantEpoch(simulator);
+              // The successor may adopt records that only a minority had.
+              recorders.getRecords().stream()
+                  .skip(recordCount)
+                  .forEach(run.observer::observeRecord);
               epoch = takeover.epoch();
               return takeover;
             });

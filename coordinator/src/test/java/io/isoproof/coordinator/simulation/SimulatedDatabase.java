@@ -18,9 +18,11 @@ import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
-/** One cluster: three nodes that run transactions serially, and commit them on a majority. */
+/** One cluster: nodes that run transactions serially, and commit them on a majority. */
 final class SimulatedDatabase {
+  /** The size of a cluster unless a {@link ScheduleVariation} has another. */
   static final int NODE_COUNT = 3;
+
   static final int DEFECTIVE_NODE_INDEX = NODE_COUNT - 1;
   static final String DEFECTIVE_NODE_NAME = "n" + NODE_COUNT;
 
@@ -35,7 +37,9 @@ final class SimulatedDatabase {
 
   final DatabaseDefect defect;
   final int clusterIndex;
-  final SweepReads reads = new SweepReads();
+  final int nodeCount;
+  final int defectiveNodeIndex;
+  final SweepReads reads;
 
   /** Whether the plugin can read one node's own copy. */
   boolean pinsReads = true;
@@ -93,8 +97,8 @@ final class SimulatedDatabase {
   /** Whether the defect also stalls the last node. */
   boolean alsoStalls;
 
-  /** Whether a readiness check has never returned, so that the harness noticed a recovery late. */
-  boolean hasHungCheck;
+  /** When a readiness check began that never returned, so that a recovery was noticed late. */
+  final TickSet hungChecks = new TickSet();
 
   /** When the last node was last seen to run without serving because of the defect, or -1. */
   long brokenMillis = -1;
@@ -110,14 +114,14 @@ final class SimulatedDatabase {
 
   private final SimulatedRun run;
   private final Simulator simulator;
-  private final SimulatedNode[] nodes = new SimulatedNode[NODE_COUNT];
-  private final List<SimulatedReplica> replicas =
-      Stream.generate(SimulatedReplica::new).limit(NODE_COUNT).toList();
+  private final SimulatedNode[] nodes;
+  private final List<SimulatedReplica> replicas;
   private final List<Entry> log = new ArrayList<>();
 
   /** By key, the first element that pinned reads omit. */
   private final Map<Long, Long> hiddenValuesByKey = new HashMap<>();
 
+  private final List<Entry> lostEntries = new ArrayList<>();
   private List<Entry> abortedEntries = List.of();
   private long defectMillis = -1;
   private boolean abortedValueRead;
@@ -132,6 +136,11 @@ final class SimulatedDatabase {
     this.clusterIndex = clusterIndex;
     this.defect = defect;
     simulator = run.simulator;
+    nodeCount = run.configuration.database().nodeCount();
+    defectiveNodeIndex = nodeCount - 1;
+    reads = new SweepReads(nodeCount);
+    nodes = new SimulatedNode[nodeCount];
+    replicas = Stream.generate(SimulatedReplica::new).limit(nodeCount).toList();
     defectDelayMillis = simulator.drawInteger(600, 2_000);
   }
 
@@ -227,6 +236,21 @@ final class SimulatedDatabase {
             cutOffMachine);
   }
 
+  /** Returns whether the sweep has failed to read some key on that node, as it always will. */
+  boolean hasUnreadableKey(int nodeIndex) {
+    return reads.nodesWithUnreadableKey.contains(nodeIndex);
+  }
+
+  boolean hasUnreadableKey() {
+    return !reads.nodesWithUnreadableKey.isEmpty();
+  }
+
+  /** Returns whether the sweep can read a key with a lost append on that node. */
+  boolean canReadLostKey(int nodeIndex) {
+    return lostEntries.stream()
+        .anyMatch(entry -> entry.acknowledged() && !failsRead.test(nodeIndex, entry.key()));
+  }
+
   boolean isDataDeleted() {
     return dataDeleted;
   }
@@ -269,6 +293,7 @@ final class SimulatedDatabase {
     List<Entry> lost = log.subList(keptCount, log.size());
     if (keptCount > 2 && lost.stream().anyMatch(Entry::acknowledged)) {
       markDefect();
+      lostEntries.addAll(lost);
       lost.clear();
       replicas.forEach(replica -> replica.truncateLog(keptCount));
     }
@@ -277,7 +302,7 @@ final class SimulatedDatabase {
   /** Returns what an agent that has followed the node's log to its end has found. */
   LogStatus readLog(String nodeName) {
     DatabaseDefect logged =
-        hasDefectOccurred() && SimulatedNode.parseIndex(nodeName) == DEFECTIVE_NODE_INDEX
+        hasDefectOccurred() && SimulatedNode.parseIndex(nodeName) == defectiveNodeIndex
             ? defect
             : DatabaseDefect.NONE;
     boolean isCrash = logged == DatabaseDefect.LOGS_CRASH;
@@ -295,7 +320,7 @@ final class SimulatedDatabase {
   }
 
   void hangDefectiveNode() {
-    nodes[DEFECTIVE_NODE_INDEX].broken = true;
+    nodes[defectiveNodeIndex].broken = true;
   }
 
   void deleteData(String nodeName) {
@@ -317,7 +342,7 @@ final class SimulatedDatabase {
   /** Lets {@code node} fetch what its peers have stored. */
   void copyLog(SimulatedNode node) {
     SimulatedReplica replica = replicas.get(node.index);
-    for (int index = 0; index < NODE_COUNT && replica.storedCount < log.size(); index++) {
+    for (int index = 0; index < nodeCount && replica.storedCount < log.size(); index++) {
       if (node.isLinked(nodes[index])) {
         replica.storedCount = Math.max(replica.storedCount, replicas.get(index).storedCount);
       }
@@ -327,7 +352,7 @@ final class SimulatedDatabase {
   private boolean answers(SimulatedProcess client, int nodeIndex) {
     return client.canReach(nodes[nodeIndex])
         && nodes[nodeIndex].isServing()
-        && !(nodeIndex == DEFECTIVE_NODE_INDEX
+        && !(nodeIndex == defectiveNodeIndex
             && client.machine.equals(cutOffMachine)
             && !client.machine.equals(nodes[nodeIndex].machine));
   }
@@ -337,7 +362,7 @@ final class SimulatedDatabase {
     for (SimulatedNode peer : nodes) {
       count += nodes[nodeIndex] != null && nodes[nodeIndex].isLinked(peer) ? 1 : 0;
     }
-    return 2 * count > NODE_COUNT;
+    return 2 * count > nodeCount;
   }
 
   /** Answers a readiness check of the harness. */
@@ -355,7 +380,7 @@ final class SimulatedDatabase {
 
   /** Returns the index of the node that commits for {@code client}, or -1. */
   int findPrimary(SimulatedProcess client) {
-    for (int index = 0; index < DEFECTIVE_NODE_INDEX; index++) {
+    for (int index = 0; index < Math.max(1, defectiveNodeIndex); index++) {
       if (isReady(client, index)) {
         return index;
       }
@@ -427,6 +452,7 @@ final class SimulatedDatabase {
         && outcome == Outcome.OK
         && entries.size() == operations.size()) {
       markDefect();
+      lostEntries.addAll(entries);
     } else {
       commitEntries(nodes[primaryIndex], entries, isWorkload, isDefectDue);
     }
@@ -470,7 +496,7 @@ final class SimulatedDatabase {
   }
 
   private void startLastingDefect() {
-    SimulatedNode node = nodes[DEFECTIVE_NODE_INDEX];
+    SimulatedNode node = nodes[defectiveNodeIndex];
     boolean isServing = node != null && node.isServing() && node.isKnownReady();
     switch (defect) {
       case COMMITS_ONLY_AT_FIRST,
@@ -518,7 +544,7 @@ final class SimulatedDatabase {
         && defect == DatabaseDefect.DIVERGED_REPLICA
         && entries.getLast().acknowledged()) {
       markDefect();
-      replicas.get(DEFECTIVE_NODE_INDEX).skippedEntry = entries.getLast();
+      replicas.get(defectiveNodeIndex).skippedEntry = entries.getLast();
     }
 
     entries.forEach(entry -> hiddenValuesByKey.remove(entry.key()));
@@ -542,7 +568,7 @@ final class SimulatedDatabase {
     return answers(client, nodeIndex)
         && !hasOccurred(DatabaseDefect.HANGS)
         && !isUnreadable(nodeIndex)
-        && !(nodeIndex == DEFECTIVE_NODE_INDEX && hasOccurred(DatabaseDefect.REFUSES_READS));
+        && !(nodeIndex == defectiveNodeIndex && hasOccurred(DatabaseDefect.REFUSES_READS));
   }
 
   /** Returns whether the next read of the sweep times out, whichever node it is for. */
@@ -553,7 +579,7 @@ final class SimulatedDatabase {
   }
 
   boolean isUnreadable(int nodeIndex) {
-    return (hasUnreadableNode && nodeIndex == DEFECTIVE_NODE_INDEX)
+    return (hasUnreadableNode && nodeIndex == defectiveNodeIndex)
         || (readableNodeIndex >= 0 && nodeIndex != readableNodeIndex);
   }
 
@@ -577,7 +603,7 @@ final class SimulatedDatabase {
 
   private List<Long> readOwnList(int nodeIndex, long key) {
     long maxCommitMillis = Long.MAX_VALUE;
-    if (nodeIndex == DEFECTIVE_NODE_INDEX) {
+    if (nodeIndex == defectiveNodeIndex) {
       if (key < emptiedKeyCount) {
         return List.of();
       }

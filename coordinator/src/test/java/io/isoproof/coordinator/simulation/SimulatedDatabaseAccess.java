@@ -61,7 +61,7 @@ record SimulatedDatabaseAccess(
     SimulatedDatabase database = databases.get(assignment.computeClusterIndex(node));
     boolean ready = database.checkReadiness(coordinator, assignment.toClusterNode(node).index());
     boolean hangs = !ready && coordinator.simulator.drawBoolean(0.01);
-    database.hasHungCheck |= hangs;
+    database.hungChecks.addSample(coordinator.simulator.getNowMillis(), hangs);
     return hangs ? new CompletableFuture<>() : answerLater(ready);
   }
 

@@ -68,7 +68,7 @@ final class SimulatedNode extends SimulatedProcess {
   }
 
   boolean hasDefect(DatabaseDefect defect) {
-    return database.defect == defect && index == SimulatedDatabase.DEFECTIVE_NODE_INDEX;
+    return database.defect == defect && index == database.defectiveNodeIndex;
   }
 
   void markChecked() {

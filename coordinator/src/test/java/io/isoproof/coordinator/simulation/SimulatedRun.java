@@ -219,6 +219,24 @@ final class SimulatedRun {
       ScheduleOptions faults,
       int clusterCount,
       TestOptions options) {
+    return createConfiguration(
+        seed,
+        durationSeconds,
+        workerProcessCount,
+        faults,
+        clusterCount,
+        options,
+        SimulatedDatabase.NODE_COUNT);
+  }
+
+  static TestConfiguration createConfiguration(
+      long seed,
+      int durationSeconds,
+      int workerProcessCount,
+      ScheduleOptions faults,
+      int clusterCount,
+      TestOptions options,
+      int nodeCount) {
     return new TestConfiguration(
         "simulation",
         Duration.ofSeconds(durationSeconds),
@@ -229,7 +247,7 @@ final class SimulatedRun {
         options.failFast(),
         new TestConfiguration.DatabaseSection(
             "simulated",
-            SimulatedDatabase.NODE_COUNT,
+            nodeCount,
             List.of(),
             0,
             Map.of(),

@@ -56,6 +56,9 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     boolean joinsCycles = !worker.database.pinsReads && read.keys() instanceof KeySelection.Recent;
     List<Long> failedKeys =
         keys.stream().filter(key -> worker.database.failsRead.test(read.nodeIndex(), key)).toList();
+    if (!failedKeys.isEmpty()) {
+      worker.database.reads.nodesWithUnreadableKey.add(read.nodeIndex());
+    }
     List<Long> otherKeys = keys.stream().filter(key -> !failedKeys.contains(key)).toList();
     Optional<SimulatedDatabase.Reply> reply =
         otherKeys.isEmpty() ? Optional.empty() : readKeys(read.nodeIndex(), otherKeys);
@@ -156,7 +159,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     List<Integer> lengths = new ArrayList<>();
     for (long key : confirmation.keys()) {
       Invariants.require(
-          !IntStream.range(0, SimulatedDatabase.NODE_COUNT)
+          !IntStream.range(0, worker.database.nodeCount)
               .allMatch(index -> worker.database.failsRead.test(index, key)),
           "the sweep confirms a key that no node has read");
       List<MicroOperation> earlierAppends = List.copyOf(worker.taskAppends);

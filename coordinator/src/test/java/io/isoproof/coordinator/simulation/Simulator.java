@@ -36,6 +36,9 @@ final class Simulator implements AutoCloseable {
   /** A second stream of the seed. A draw from it leaves all draws of the first unchanged. */
   final RandomGenerator secondaryRandom;
 
+  /** A third stream, for a {@link ScheduleVariation}. */
+  final RandomGenerator variationRandom;
+
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final List<String> trace = new ArrayList<>();
@@ -49,7 +52,9 @@ final class Simulator implements AutoCloseable {
   /** The calling thread becomes the main coroutine, which receives any failure. */
   Simulator(long seed) {
     random = new SplittableRandom(seed);
-    secondaryRandom = new SplittableRandom(seed).split();
+    SplittableRandom parent = new SplittableRandom(seed);
+    secondaryRandom = parent.split();
+    variationRandom = parent.split();
   }
 
   long getNowMillis() {

@@ -33,20 +33,23 @@ class StuckPartitionScenarioTest {
 
   private void startRun(DatabaseDefect defect, SimulatedFleet.Layout layout) {
     fleet = new SimulatedFleet(simulator, layout, false);
-    ScheduledFault partition =
-        new ScheduledFault(
-            25_000,
-            3_000,
-            new FaultSpecification(FaultKind.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED)
-                .withTargets(TargetSelector.NAMED, List.of("n3")));
-    ScheduleOptions schedule =
-        new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(partition));
+    ScheduleOptions schedule = createPartition("n3");
     run = new SimulatedRun(fleet, SimulatedRun.createConfiguration(1, 30, 2, schedule), defect);
     injector = new FailureInjector(run);
     for (SimulatedMachine machine : fleet.machines) {
       injector.scheduleMachineFailure(
           26_000, machine.name, FailureKind.FAILING_UNDO, FailureInjector.PERMANENT);
     }
+  }
+
+  private static ScheduleOptions createPartition(String isolatedNode) {
+    ScheduledFault partition =
+        new ScheduledFault(
+            25_000,
+            3_000,
+            new FaultSpecification(FaultKind.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED)
+                .withTargets(TargetSelector.NAMED, List.of(isolatedNode)));
+    return new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(partition));
   }
 
   @AfterEach
@@ -99,6 +102,23 @@ class StuckPartitionScenarioTest {
 
     assertThat(run.readLog().listSweeps().getFirst().nodes().getLast().detail())
         .containsOnlyOnce("and then is lost");
+  }
+
+  @Test
+  void stuckNodesAreReadIfTheOnlyOtherNodeTimesOut() {
+    fleet = new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
+    run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(1, 30, 2, createPartition("n1")),
+            DatabaseDefect.LOST_WRITE);
+    run.database.failsRead = (nodeIndex, _) -> nodeIndex == 2;
+    new FailureInjector(run)
+        .scheduleMachineFailure(
+            26_000, "node-2", FailureKind.FAILING_UNDO, FailureInjector.PERMANENT);
+    run.database.defectDelayMillis = 20_000;
+
+    awaitOutcome(Kind.INVALID, Status.FAILED);
   }
 
   @Test

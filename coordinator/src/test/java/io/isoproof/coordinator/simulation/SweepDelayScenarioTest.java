@@ -28,8 +28,19 @@ class SweepDelayScenarioTest {
 
   @Test
   void onlyWorkerProcessIsReplacedIfItsPauseIsStuck() {
-    FaultSpecification pause =
-        new FaultSpecification(FaultKind.PAUSE, TargetRole.WORKER, TargetSelector.ONE);
+    assertLossIsProvenDespiteStuckPause(fleet, TargetRole.WORKER);
+  }
+
+  @Test
+  void checkerOfALocalRunIsReplacedIfItsPauseIsStuck() {
+    try (SimulatedFleet localFleet =
+        new SimulatedFleet(new Simulator(1), SimulatedFleet.Layout.LOCAL, false)) {
+      assertLossIsProvenDespiteStuckPause(localFleet, TargetRole.CHECKER);
+    }
+  }
+
+  private static void assertLossIsProvenDespiteStuckPause(SimulatedFleet fleet, TargetRole role) {
+    FaultSpecification pause = new FaultSpecification(FaultKind.PAUSE, role, TargetSelector.ONE);
     ScheduleOptions faults =
         new ScheduleOptions(
             List.of(),
@@ -44,7 +55,7 @@ class SweepDelayScenarioTest {
     run.awaitEnd();
 
     assertThat(run.findOutcome().map(RunOutcome::kind))
-        .as(simulator::formatTrace)
+        .as(fleet.simulator::formatTrace)
         .contains(RunOutcome.Kind.INVALID);
   }
 

@@ -67,8 +67,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
     }
     Set<Long> unreadKeys = database.reads.listUnreadKeys();
     require(unreadKeys.isEmpty(), "a finished sweep has not read the keys %s", unreadKeys);
-    require(
-        sweep.nodes().size() == SimulatedDatabase.NODE_COUNT, "a sweep omits a node: %s", sweep);
+    require(sweep.nodes().size() == database.nodeCount, "a sweep omits a node: %s", sweep);
     truth.streamNodes(database).forEach(node -> checkNode(node, sweep.nodes().get(node.index())));
     require(
         outcome.readNodeCount()
@@ -178,10 +177,11 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                   && reads.hasReadRecentKeys(node.index(), truth.run.readsEveryKeyOnEveryNode())
                   && !new ExpectedFindings(truth).lacksAppend(node);
           case FAILED ->
-              database.hasDefectOccurred()
-                  && (node.isDefective()
-                      || database.defect == DatabaseDefect.HIDES_LAST_APPENDS
-                      || losesQuorumToDefect(node));
+              database.hasUnreadableKey(node.index())
+                  || (database.hasDefectOccurred()
+                      && (node.isDefective()
+                          || database.defect == DatabaseDefect.HIDES_LAST_APPENDS
+                          || losesQuorumToDefect(node)));
           case LAGGING, NOT_CHECKED -> new ExpectedFindings(truth).mayLeaveUnchecked(node);
           case STUCK -> false; // The log resolves it.
           case EXEMPT -> mayBeExempt(node) && !new ExpectedFindings(truth).wasSeenToLag(node);

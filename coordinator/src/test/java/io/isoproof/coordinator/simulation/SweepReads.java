@@ -3,6 +3,7 @@ package io.isoproof.coordinator.simulation;
 import io.isoproof.workload.generator.KeySpace;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,10 +28,15 @@ final class SweepReads {
   /** The keys that had been read when the checker first listed incomplete keys, or null. */
   private Set<Long> keysReadBeforeListing;
 
-  private final List<Map<Long, List<Long>>> lastListsByNode =
-      Stream.<Map<Long, List<Long>>>generate(HashMap::new)
-          .limit(SimulatedDatabase.NODE_COUNT)
-          .toList();
+  private final List<Map<Long, List<Long>>> lastListsByNode;
+
+  /** The nodes on which a read has failed because of its key. */
+  final Set<Integer> nodesWithUnreadableKey = new HashSet<>();
+
+  SweepReads(int nodeCount) {
+    lastListsByNode =
+        Stream.<Map<Long, List<Long>>>generate(HashMap::new).limit(nodeCount).toList();
+  }
 
   void addAcknowledgedAppend(long key, long value) {
     acknowledgedValuesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(value);

@@ -8,7 +8,6 @@ import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.schedule.TargetRole;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -26,6 +25,9 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
 
   /** The round trip for each further page, where production has a thousand times as many keys. */
   private static final long PAGE_MILLIS = 2L * SimulatedFleet.TICK_MILLIS;
+
+  /** When the first standby replaces a coordinator whose machine does not answer. */
+  private static final long TAKEOVER_MILLIS = 12_000;
 
   private enum Step {
     START,
@@ -119,6 +121,8 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
             || database.defect == DatabaseDefect.ANOMALY)
         && database.lagMillis + database.recoveryMillis + database.publishDelayMillis <= 2_500
         && !database.alsoStalls
+        && !truth.losesHalfOfNodes(database)
+        && !database.hasUnreadableKey()
         && database.cutOffMachine == null
         && (!truth.healed
             || (database.hasMarker()
@@ -147,9 +151,23 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                 .count();
     for (InjectedFailure failure : truth.failures) {
       long delayEndMillis =
-          isAwaited(failure, clusters) && !isBypassed(failure, step, startMillis, clusters)
+          (isAwaited(failure, clusters) && !isBypassed(failure, step, startMillis, clusters))
+                  || (step == Step.START
+                      && clusters.stream()
+                          .anyMatch(database -> takesHalfOfNodes(failure, database)))
               ? truth.getEndMillis(failure)
               : failure.startMillis();
+      if (delaysRecorderReplacement(failure)) {
+        delayEndMillis =
+            Math.max(
+                delayEndMillis,
+                failure.startMillis()
+                    + run.configuration.timeouts().recorderMajority().toMillis()
+                    - 2 * truth.agentTimeoutMillis);
+      }
+      if (hasSuccessor(failure)) {
+        delayEndMillis = Math.min(delayEndMillis, failure.startMillis() + TAKEOVER_MILLIS);
+      }
       if (step == Step.VERDICT && hidesReplaceableAgent(failure)) {
         delayEndMillis =
             Math.min(
@@ -246,6 +264,42 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
     };
   }
 
+  /** Only the loss of most nodes ends a cluster's start, because some databases run with half. */
+  private boolean takesHalfOfNodes(InjectedFailure failure, SimulatedDatabase database) {
+    return truth.streamNodes(database).anyMatch(node -> failure.hidesAgent(node.machine()))
+        && 2
+                * truth
+                    .streamNodes(database)
+                    .filter(
+                        node ->
+                            truth.hasFailure(
+                                0,
+                                run.getStartMillis(RunPhase.RUNNING),
+                                other -> other.isLong() && other.hidesAgent(node.machine())))
+                    .count()
+            == database.nodeCount;
+  }
+
+  /** While a restarted peer may have an old disk, a lost recorder is not replaced at once. */
+  private boolean delaysRecorderReplacement(InjectedFailure failure) {
+    return failure.isLong()
+        && truth.hitsRecorder(failure)
+        && (truth.coincidesWithRecorderFault(failure) || overlapsOtherRecorderFailure(failure));
+  }
+
+  /** Returns whether {@code failure} takes one coordinator's machine, and the other must go on. */
+  private boolean hasSuccessor(InjectedFailure failure) {
+    return failure.silencesMachine()
+        && truth.disturbsCoordinator(failure)
+        && run.fleet.coordinatorMachines.size() > 1
+        && truth.isTolerated(failure)
+        && !lacksSubstitute(failure)
+        && !truth.hasFailure(
+            other ->
+                !other.equals(failure)
+                    && (truth.disturbsCoordinator(other) || other.victim() == Victim.STANDBY));
+  }
+
   private boolean hidesReplaceableAgent(InjectedFailure failure) {
     return failure.hidesAgent(failure.machine())
         && !truth.disturbsCoordinator(failure)
@@ -269,7 +323,24 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
             other ->
                 other.isLong()
                     && !other.machine().equals(failure.machine())
-                    && !Collections.disjoint(other.machine().roles, failure.machine().roles));
+                    && (truth.hitsRecorder(other)
+                        || other.hidesAgent(other.machine())
+                        || other.kind() == FailureKind.REFUSAL
+                        || other.victim() == Victim.WORKER)
+                    && sharesRole(other.machine(), failure.machine()));
+  }
+
+  /** Returns whether both have nodes of one cluster, or another role in common. */
+  private boolean sharesRole(SimulatedMachine first, SimulatedMachine second) {
+    return first.roles.stream().anyMatch(role -> role != Role.NODE && second.roles.contains(role))
+        || run.databases.stream()
+            .anyMatch(
+                database ->
+                    truth
+                        .streamNodes(database)
+                        .map(RunTruth.Node::machine)
+                        .toList()
+                        .containsAll(List.of(first, second)));
   }
 
   /** Without a majority, no recorder is replaced. */

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sweeps of a cluster whose nodes fail the reads of single keys, in the simulator. */
 class UnreadableKeyScenarioTest {
@@ -99,12 +98,17 @@ class UnreadableKeyScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the rereads end after timeouts.recovery without an answer",
-      withExceptions = AssertionError.class)
   void unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss() {
     pageKeyCount = 1;
     expectLossAfterManyUnreadableKeys();
+  }
+
+  @Test
+  void keysOfARangeThatIsReadAgainAreCountedOnce() {
+    ClusterSwept result =
+        runSweep(DatabaseDefect.NONE, 2, (index, key) -> index == 2 && key == 0, Kind.UNHEALTHY);
+
+    assertThat(result.nodes().getLast().readKeyCount()).isBetween(1L, result.keyCount() - 1);
   }
 
   @Test

@@ -2,9 +2,10 @@
  * The whole-run simulator. docs/architecture.md has its commands.
  *
  * <p>A seed chooses a fleet, a test file, a plugin, and one to three clusters. Each cluster may
- * lag, recover slowly or have a {@code DatabaseDefect}. Up to five machines or processes then
- * crash, hang, are cut off or lose their disks, in any phase and any step of the sweep. The test
- * runs, then {@code heal} if that is needed, sometimes on replaced data, and a next run.
+ * lag, recover slowly or have a {@code DatabaseDefect}. A {@code ScheduleVariation} adds other
+ * cluster sizes than three nodes, unreadable keys and long runs. Up to five machines or processes
+ * then crash, hang, are cut off or lose their disks, in any phase and any step of the sweep. The
+ * test runs, then {@code heal} if that is needed, sometimes on replaced data, and a next run.
  *
  * <p>For each finding, the oracles know that the run must, may or must not make it:
  *
