@@ -1,4 +1,4 @@
-# A node that keeps running can put a secret into the collected logs (open)
+# A node that keeps running put a secret into the collected logs
 
 **Found by** reading, during the [fix for slow redaction](BUG-slow-redaction-leaks-secret.md), and reproduced once on a fleet.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The agent redacts a node's output in place when the run ends. The node appends to that file, and the agent later serves all of it.
 
-**Possible fix, not tried.** The agent stores the length of the redacted text, and serves only that prefix. Redaction by the coordinator would not suffice, because it does not know the secrets in an agent's local options.
+**Fix.** The agent stores the length of the redacted text, and serves only that prefix. Redaction by the coordinator would not suffice, because it does not know the secrets in an agent's local options.
 
-**Test.** `RunningNodeLogTest.secretThatIsLoggedAfterTheRunIsNotServed`, which is expected to fail.
+**Test.** `RunningNodeLogTest.secretThatIsLoggedAfterTheRunIsNotServed`.
+
+**Cost.** The collected log lacks what a running node logs after the run's end.

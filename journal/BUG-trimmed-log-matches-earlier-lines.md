@@ -6,6 +6,8 @@
 
 **Cause.** A rewritten log is read again.
 
-**No fix.** The file is the same if the server logs that PANIC again. Skipping it would pass a broken database, which is worse.
+**Fix.** Before the first start, the agent stores a digest of each matching line that starts with a date and a time, and later ignores those lines. A server's new line has another timestamp. The cost is a search of each log's last 16 MiB, for at most 5 s. A server whose clock is frozen at the same second in two runs can repeat such a line unnoticed.
 
-**Test.** `LogFollowerTest.earlierLineOfATrimmedLogDoesNotMatch` is expected to fail.
+**No fix without a timestamp.** A start command that trims `started, PANIC` to `PANIC` leaves the same file, by the same system calls, as a server that truncates its log and panics before it has started. Skipping the line would pass a broken database, which is worse.
+
+**Test.** `LogFollowerTest.trimmedLogMatchesOnlyALineWithANewTimestamp` and `repeatedLineWithATimestampInItsMessageMatches`. `earlierLineOfATrimmedLogDoesNotMatch` has no timestamp, and is expected to fail.

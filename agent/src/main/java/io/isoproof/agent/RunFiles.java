@@ -1,6 +1,7 @@
 package io.isoproof.agent;
 
 import io.isoproof.agent.config.RunDirectory;
+import io.isoproof.agent.process.RedactedOutputs;
 import io.isoproof.agent.protocol.AgentRequest.ReadFile;
 import io.isoproof.agent.protocol.RunFile;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import java.util.List;
 
 /**
  * Serves a run directory's history, logs and results. Agent state and node data are private, as
- * they may hold local commands and secrets.
+ * they may hold local commands and secrets. So is what a node has logged since its redaction.
  */
 record RunFiles(Path root) {
   List<RunFile> listFiles(String relativePath) throws IOException {
@@ -34,9 +35,11 @@ record RunFiles(Path root) {
           }
 
           @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
             if (attributes.isRegularFile()) {
-              files.add(new RunFile(root.relativize(file).toString(), attributes.size()));
+              long size = Math.min(attributes.size(), RedactedOutputs.readLengthLimit(root, file));
+              files.add(new RunFile(root.relativize(file).toString(), size));
             }
             return FileVisitResult.CONTINUE;
           }
@@ -54,9 +57,11 @@ record RunFiles(Path root) {
   }
 
   byte[] readFile(String relativePath, long offset) throws IOException {
-    try (SeekableByteChannel channel = Files.newByteChannel(resolvePath(relativePath));
+    Path file = resolvePath(relativePath);
+    long remainingBytes = RedactedOutputs.readLengthLimit(root, file) - offset;
+    try (SeekableByteChannel channel = Files.newByteChannel(file);
         InputStream input = Channels.newInputStream(channel.position(offset))) {
-      return input.readNBytes(ReadFile.MAX_LENGTH);
+      return input.readNBytes(Math.clamp(remainingBytes, 0, ReadFile.MAX_LENGTH));
     }
   }
 

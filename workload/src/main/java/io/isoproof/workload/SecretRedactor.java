@@ -116,23 +116,32 @@ public final class SecretRedactor {
     }
   }
 
-  /** Redacts a text file in place, so that a process that appends to it can go on. */
-  public void redactFile(Path file) throws IOException {
+  /**
+   * Redacts a text file in place, so that a process that appends to it can go on.
+   *
+   * @return the length of the redacted text, which excludes what that process has appended
+   */
+  public long redactFile(Path file) throws IOException {
     if (!hasSecrets() || !Files.isRegularFile(file)) {
-      return;
+      return file.toFile().length();
     }
     Path original =
         Files.copy(file, Path.of(file + ".unredacted"), StandardCopyOption.REPLACE_EXISTING);
     try (InputStream input = Files.newInputStream(original, StandardOpenOption.DELETE_ON_CLOSE)) {
-      writeRedacted(input, file);
+      return writeRedacted(input, file);
     }
   }
 
-  /** Replaces the content of {@code target} with the redacted text of {@code input}. */
-  public void writeRedacted(InputStream input, Path target) throws IOException {
-    try (OutputStream output = Files.newOutputStream(target);
-        OutputStream redactingOutput = createRedactingStream(output)) {
-      input.transferTo(redactingOutput);
+  /**
+   * Replaces the content of {@code target} with the redacted text of {@code input}, and returns its
+   * length.
+   */
+  public long writeRedacted(InputStream input, Path target) throws IOException {
+    try (FileOutputStream output = new FileOutputStream(target.toFile())) {
+      try (OutputStream redactingOutput = createRedactingStream(output)) {
+        input.transferTo(redactingOutput);
+      }
+      return output.getChannel().position();
     }
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 /** The layout of one run's files on one machine. */
 public record RunDirectory(Path root) {
   public static final String AGENTS = "agents";
+  public static final String LOGS = "logs";
   public static final String NODES = "nodes";
 
   /** Rejects a {@code value} that is unsafe as a file name. */
@@ -28,6 +29,6 @@ public record RunDirectory(Path root) {
   }
 
   public Path resolveLog(String processName) {
-    return root.resolve("logs", processName + ".log");
+    return root.resolve(LOGS, processName + ".log");
   }
 }

@@ -28,14 +28,23 @@ final class LineMatcher {
     this.redactor = redactor;
   }
 
+  boolean hasMatch(Segment segment) {
+    return findMatcher(segment, true).isPresent();
+  }
+
   /**
    * Returns an excerpt without secrets, if {@code segment} has a match that the rest of its line
    * cannot undo.
    *
    * @param isLogComplete whether nothing more will be read
    */
-  @SuppressWarnings("JdkObsolete") // This is the streaming use that hitEnd and requireEnd are for.
   Optional<String> findExcerpt(Segment segment, boolean isLogComplete) {
+    return findMatcher(segment, isLogComplete)
+        .map(matcher -> createExcerpt(matcher, redactor.apply(segment.text())));
+  }
+
+  @SuppressWarnings("JdkObsolete") // This is the streaming use that hitEnd and requireEnd are for.
+  private Optional<Matcher> findMatcher(Segment segment, boolean isLogComplete) {
     for (Matcher matcher : matchers) {
       matcher.reset(segment.text()).region(segment.startsLine() ? 0 : 1, segment.text().length());
       if (matcher.find()
@@ -44,7 +53,7 @@ final class LineMatcher {
             case BUFFER -> !matcher.requireEnd();
             case FILE -> isLogComplete || !matcher.hitEnd();
           }) {
-        return Optional.of(createExcerpt(matcher, redactor.apply(segment.text())));
+        return Optional.of(matcher);
       }
     }
     return Optional.empty();

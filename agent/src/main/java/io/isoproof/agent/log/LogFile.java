@@ -126,6 +126,15 @@ final class LogFile implements Closeable {
     setCursor(createEndCursor());
   }
 
+  /** Reads at most {@code byteCount} bytes before the end, and leaves the cursor as it is. */
+  void readTail(long byteCount, SegmentConsumer consumer, BooleanSupplier isExpired)
+      throws IOException {
+    try (LogFile reader = new LogFile(path)) {
+      reader.setCursor(reader.createCursor(Math.max(0, file.length() - byteCount)));
+      reader.readLines(consumer, isExpired);
+    }
+  }
+
   /**
    * Returns whether the content before the cursor was removed. The caller must reset the cursor.
    */

@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +35,7 @@ final class NodeLogs {
    * @param logFileFound whether one of {@link LogSource#listLogFiles} has existed
    * @param gap why some lines can no longer be read
    * @param compressedIds identifies the compressed files that need no read
+   * @param earlierLineDigests see {@link EarlierLines}
    */
   record State(
       String bootId,
@@ -42,7 +45,8 @@ final class NodeLogs {
       List<LogMatch> matches,
       boolean logFileFound,
       @Nullable String gap,
-      @Nullable Set<String> compressedIds) {}
+      @Nullable Set<String> compressedIds,
+      @Nullable Set<UUID> earlierLineDigests) {}
 
   /** A kind of pattern that has no match yet. */
   private record Search(boolean crash, LineMatcher matcher) {}
@@ -52,6 +56,8 @@ final class NodeLogs {
   /** How often the plugin is asked for the paths, and the cursors are synced to disk. */
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long EARLIER_LINES_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final String node;
   private final LogSource source;
   private final Path stateFile;
@@ -60,6 +66,7 @@ final class NodeLogs {
   private final List<Search> searches = new ArrayList<>();
   private final List<LogMatch> matches = new CopyOnWriteArrayList<>();
   private final List<Cursor> initialCursors = new ArrayList<>();
+  private final EarlierLines earlierLines = new EarlierLines();
   private List<Path> logFiles = List.of();
   private long nextRefreshNanos = System.nanoTime();
   private @Nullable State storedState;
@@ -96,6 +103,7 @@ final class NodeLogs {
     logFileFound = state.logFileFound();
     gap = state.gap();
     files.restoreCompressedIds(state.compressedIds());
+    earlierLines.restoreDigests(Objects.requireNonNullElse(state.earlierLineDigests(), Set.of()));
   }
 
   private void addSearch(boolean crash, List<String> patterns) {
@@ -110,13 +118,33 @@ final class NodeLogs {
 
   /** Leaves out what the logs hold now. Call it before any other method. */
   void skipExistingContent() {
+    long deadlineNanos = System.nanoTime() + EARLIER_LINES_TIMEOUT_NANOS;
     try {
       logFiles = source.listLogFiles(node);
       files.skipExistingContent(listPaths());
+      List<Path> currentFiles = LogPaths.listCurrentFiles(listPaths());
+      for (LogFile file : files.getFiles()) {
+        if (currentFiles.contains(file.getPath())) {
+          file.readTail(
+              EarlierLines.SEARCHED_BYTES,
+              (_, segment) -> recordEarlierLine(segment),
+              () -> System.nanoTime() - deadlineNanos > 0);
+        }
+      }
     } catch (IOException | UncheckedIOException | PatternSyntaxException e) {
       LOGGER.warn("Cannot find the earlier logs of {}: {}", node, e.toString());
     }
     initialCursors.addAll(files.listCursors());
+  }
+
+  private void recordEarlierLine(LogFile.Segment segment) {
+    try {
+      if (searches.stream().anyMatch(search -> search.matcher().hasMatch(segment))) {
+        earlierLines.addLine(segment);
+      }
+    } catch (StackOverflowError _) {
+      // If the line is written again, matchSegment reports the overflow.
+    }
   }
 
   List<LogMatch> getMatches() {
@@ -225,7 +253,9 @@ final class NodeLogs {
       Search search = searches.get(index);
       try {
         Optional<String> excerpt = search.matcher().findExcerpt(segment, isLogComplete);
-        if (excerpt.isPresent()) {
+        if (excerpt.isPresent()
+            && !earlierLines.containsLine(segment)
+            && (isLogComplete || !earlierLines.mayBePartialLine(segment))) {
           matches.add(new LogMatch(node, search.crash(), fileName + ": " + excerpt.get()));
           searches.remove(index);
         }
@@ -245,7 +275,8 @@ final class NodeLogs {
             getMatches(),
             logFileFound,
             gap,
-            files.getKnownCompressedIds());
+            files.getKnownCompressedIds(),
+            earlierLines.getDigests());
     try {
       if (!state.equals(storedState)) {
         DurableFiles.writeJson(stateFile, state);

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -121,9 +120,12 @@ public final class Commands {
    * As {@link #runWithLog}. {@code onCreated} receives the returned tree before the command runs.
    */
   public static ProcessTree runAsTree(
-      List<String> command, Path directory, Path logFile, Consumer<ProcessTree> onCreated)
+      List<String> command,
+      String marker,
+      Path directory,
+      Path logFile,
+      Consumer<ProcessTree> onCreated)
       throws IOException {
-    String marker = UUID.randomUUID().toString();
     List<String> prefix = concatenate(BARRIER_PREFIX, ProcessTree.createMarkerPrefix(marker));
     Process process = startWithLog(concatenate(prefix, command), directory, logFile);
     ProcessTree tree;

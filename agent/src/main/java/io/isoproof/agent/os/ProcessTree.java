@@ -69,6 +69,19 @@ public record ProcessTree(
     return new ProcessTree(pid, root.startTicks(), CURRENT_BOOT_ID, marker);
   }
 
+  /** Kills each process with {@code marker} and its descendants. Returns whether there was one. */
+  public static boolean killMarkedProcesses(String marker) throws IOException {
+    List<ProcessTree> trees =
+        ProcessEntry.readAll().stream()
+            .filter(entry -> hasMarker(entry, marker))
+            .map(entry -> new ProcessTree(entry.pid(), entry.startTicks(), CURRENT_BOOT_ID, marker))
+            .toList();
+    for (ProcessTree tree : trees) {
+      tree.kill();
+    }
+    return !trees.isEmpty();
+  }
+
   /** Returns the tree of {@code servicePid}, with the daemons that this tree has started. */
   public ProcessTree identifyService(long servicePid) throws IOException {
     long serviceTicks = identify(servicePid, marker).startTicks;
@@ -167,6 +180,10 @@ public record ProcessTree(
   }
 
   private boolean hasMarker(ProcessEntry entry) {
+    return hasMarker(entry, marker);
+  }
+
+  private static boolean hasMarker(ProcessEntry entry, String marker) {
     return entry.hasEnvironmentEntry(MARKER_VARIABLE + "=" + marker)
         || entry.readFileLockLimits().startsWith(computeLockLimit(marker) + " ");
   }

@@ -72,6 +72,9 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   private volatile boolean startAborted;
   private volatile List<String> stopCommand = List.of();
 
+  /** Whether an earlier agent may have had a service manager start the node, without a record. */
+  private volatile boolean mayHaveUnrecordedStart;
+
   /** The log's length at the launch, so that an earlier incarnation's output excuses no exit. */
   private volatile long launchOffset;
 
@@ -94,6 +97,11 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
     serverLocator = planner.findNode(name).map(node -> new ServerLocator(node.port())).orElse(null);
     if (Files.exists(recordFile)) {
       latestIncarnation = DurableFiles.readJson(recordFile, StoredIncarnation.class).incarnation();
+      mayHaveUnrecordedStart =
+          getIncarnation().service()
+              && !getTree().predatesBoot()
+              && DurableFiles.readJson(recordFile, ProcessRecord.class).state()
+                  == ProcessStatus.State.DOWN;
     }
   }
 
@@ -118,6 +126,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
     Consumer<Incarnation> incarnationStore =
         incarnation -> {
           latestIncarnation = incarnation;
+          mayHaveUnrecordedStart = false;
           onCreated.run();
           LOGGER.info("Started {} as process {}", name, incarnation.tree().pid());
         };
@@ -162,7 +171,10 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
     try {
       ProcessTree tree =
           new ServiceStart(name, command, plan.workingDirectory())
-              .startService(logFile, this::storeStartProcess);
+              .startService(
+                  new UnrecordedService(recordFile).computeMarker(),
+                  logFile,
+                  this::storeStartProcess);
       stopCommand = command.stopCommand();
       incarnationStore.accept(createServiceIncarnation(tree, plan));
     } catch (IOException e) {
@@ -404,9 +416,25 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   @Override
   public StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested)
       throws IOException {
+    if (mayHaveUnrecordedStart && !isAlive()) {
+      stopUnrecordedService(timeout);
+    }
     return new CleanStop(
             name, getIncarnation(), resolveStopCommand(), child, this::findServers, logFile)
         .stopProcess(role, timeout, onExitRequested);
+  }
+
+  /** A service manager's processes have no marker, so only the node's port shows them. */
+  private void stopUnrecordedService(Duration timeout) {
+    if (planner.findNode(name).filter(NodePlanner::isPortInUse).isPresent()
+        && !resolveStopCommand().isEmpty()) {
+      try {
+        Commands.runWithLog(
+            stopCommand, Path.of(getIncarnation().workingDirectory()), logFile, timeout);
+      } catch (IOException e) {
+        LOGGER.warn("Cannot stop the service {}, which is in no record: {}", name, e.getMessage());
+      }
+    }
   }
 
   @Override

@@ -48,7 +48,9 @@ public final class LinuxProcesses {
     pendingRedactions =
         new PendingRedactions(
             stateDirectory.resolve("pending-redactions"), settings.getPublicAssignment().runId());
-    logFiles = new NodeLogFiles(runDirectory, settings, pendingRedactions);
+    logFiles =
+        new NodeLogFiles(
+            runDirectory, settings, pendingRedactions, new RedactedOutputs(stateDirectory));
     logFollower =
         new LogFollower(
             logFiles,
@@ -80,15 +82,15 @@ public final class LinuxProcesses {
    */
   public Set<String> killUnrecordedProcesses() throws IOException {
     preparations.killEarlierCommands();
+    Set<String> names = killUnrecordedServices();
     Path codeDirectory = stateDirectory.resolve(RECORD_DIRECTORY, "exit-codes");
     if (!Files.exists(codeDirectory)) {
-      return Set.of();
+      return names;
     }
     List<String> recordedMarkers =
         readRecordFiles(stateDirectory, LinuxProcess.StoredIncarnation.class).stream()
             .map(stored -> stored.incarnation().tree().marker())
             .toList();
-    Set<String> names = new HashSet<>();
     for (var watched : ExitWatcher.findWatchedTrees(codeDirectory).entrySet()) {
       if (!recordedMarkers.contains(watched.getValue().marker())) {
         LOGGER.warn("Killing the node in {}, which is in no record", watched.getKey());
@@ -97,6 +99,25 @@ public final class LinuxProcesses {
       }
     }
     return names;
+  }
+
+  private Set<String> killUnrecordedServices() throws IOException {
+    Set<String> names = new HashSet<>();
+    List<String> interruptedStarts = listInterruptedStarts();
+    for (Path directory :
+        DurableFiles.listDirectory(runDirectory.root().resolve(RunDirectory.NODES))) {
+      String name = String.valueOf(directory.getFileName());
+      if (!interruptedStarts.contains(name)
+          && new UnrecordedService(resolveRecordFile(name)).killProcesses()) {
+        LOGGER.warn("Killed the service {}, which is in no record", name);
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  private Path resolveRecordFile(String name) {
+    return stateDirectory.resolve(RECORD_DIRECTORY, name + ".json");
   }
 
   public void abortInitializations() throws IOException {
@@ -140,7 +161,7 @@ public final class LinuxProcesses {
         planner,
         clockOffsets,
         usageSampler,
-        stateDirectory.resolve(RECORD_DIRECTORY, name + ".json"),
+        resolveRecordFile(name),
         runDirectory.resolveLog(name),
         lineConsumer);
   }

@@ -23,7 +23,10 @@ import org.slf4j.LoggerFactory;
 
 /** The nodes' output, and the log files that their plugin names. Thread-safe. */
 record NodeLogFiles(
-    RunDirectory runDirectory, PluginSettings settings, PendingRedactions pendingRedactions)
+    RunDirectory runDirectory,
+    PluginSettings settings,
+    PendingRedactions pendingRedactions,
+    RedactedOutputs redactedOutputs)
     implements LogSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeLogFiles.class);
 
@@ -109,7 +112,11 @@ record NodeLogFiles(
     }
     List<IOException> failures = new ArrayList<>();
     storeLogs(
-        runDirectory, name, listKnownLogFiles(name, failures::add), settings.createRedactor());
+        runDirectory,
+        redactedOutputs,
+        name,
+        listKnownLogFiles(name, failures::add),
+        settings.createRedactor());
     if (!failures.isEmpty()) {
       throw failures.getFirst();
     }
@@ -128,11 +135,20 @@ record NodeLogFiles(
   }
 
   static void storeLogs(
-      RunDirectory runDirectory, String name, List<Path> logFiles, SecretRedactor redactor)
+      RunDirectory runDirectory,
+      RedactedOutputs redactedOutputs,
+      String name,
+      List<Path> logFiles,
+      SecretRedactor redactor)
       throws IOException {
     List<IOException> failures = new ArrayList<>();
     Path output = runDirectory.resolveLog(name);
-    storeLog(redactor, output, output, failures);
+    try {
+      redactedOutputs.redactOutput(output, redactor);
+    } catch (IOException e) {
+      failures.add(e);
+      Files.deleteIfExists(output);
+    }
     Path nodeDirectory = runDirectory.resolveNode(name);
     Set<Path> sources = new LinkedHashSet<>();
     for (Path logFile : logFiles) {

@@ -106,7 +106,7 @@ final class NodePlanner {
   }
 
   /** A listener on the same port of another address is no obstacle, which only bind(2) tells. */
-  private static boolean isPortInUse(Node node) {
+  static boolean isPortInUse(Node node) {
     if (ListeningSockets.findTcpSockets(ProcessHandle.current().pid(), port -> port == node.port())
         .linkTargets()
         .isEmpty()) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class PreparationCommands {
     try {
       Commands.runAsTree(
           command,
+          UUID.randomUUID().toString(),
           runDirectory.resolveNode(node),
           runDirectory.resolveLog(node),
           tree -> storeTree(node, tree));

@@ -15,8 +15,9 @@ record ServiceStart(String name, NodeCommand.Service command, Path workingDirect
   private static final Duration SERVICE_PID_TIMEOUT = Duration.ofSeconds(10);
 
   /** {@code onCreated} receives the start command's process before that runs. */
-  ProcessTree startService(Path logFile, Consumer<ProcessTree> onCreated) throws IOException {
-    return Commands.runAsTree(command.startCommand(), workingDirectory, logFile, onCreated)
+  ProcessTree startService(String marker, Path logFile, Consumer<ProcessTree> onCreated)
+      throws IOException {
+    return Commands.runAsTree(command.startCommand(), marker, workingDirectory, logFile, onCreated)
         .identifyService(awaitServicePid());
   }
 

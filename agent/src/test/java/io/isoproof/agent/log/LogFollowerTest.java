@@ -1,5 +1,6 @@
 package io.isoproof.agent.log;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -270,9 +271,41 @@ class LogFollowerTest implements LogSource {
     verifyPass(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"%s.123 UTC [7] PANIC: lost", "[%s] PANIC", "{\"ts\":\"%s\",\"msg\":\"PANIC\"}"})
+  void trimmedLogMatchesOnlyALineWithANewTimestamp(String format) throws IOException {
+    String earlierLine = format.formatted("2027-01-08 02:00:00") + "\n";
+    appendText(LOG, "started\n" + earlierLine);
+    startRun();
+    appendText("trimmed", earlierLine);
+    Files.move(directory.resolve("trimmed"), directory.resolve(LOG), REPLACE_EXISTING);
+    verifyPass(1);
+
+    follower.prepareStart("n1", false);
+    Files.writeString(directory.resolve(LOG), earlierLine.substring(0, earlierLine.length() - 2));
+    assertThat(follower.pollLogs()).isFalse();
+    stopAgent();
+    startAgent();
+    Files.writeString(directory.resolve(LOG), earlierLine);
+    assertThat(readStatus().matches()).isEmpty();
+
+    appendText(LOG, format.formatted("2027-01-08 02:00:01") + "\n");
+    verifyMatch("02:00:01");
+  }
+
+  @Test
+  void repeatedLineWithATimestampInItsMessageMatches() throws IOException {
+    String line = "PANIC: the checkpoint of 2027-01-08 02:00:00 is corrupt\n";
+    appendText(LOG, "started\n" + line);
+    startRun();
+    Files.writeString(directory.resolve(LOG), line);
+    verifyMatch("PANIC");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "rewritten lines cannot be told from lines that the server logs again",
+      value = "without a timestamp, a rewritten line equals one that the server logs again",
       withExceptions = AssertionError.class)
   void earlierLineOfATrimmedLogDoesNotMatch() throws IOException {
     appendText(LOG, "started\nPANIC\n");

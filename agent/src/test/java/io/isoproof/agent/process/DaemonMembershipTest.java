@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,7 +85,7 @@ class DaemonMembershipTest {
         new NodeCommand.Service(
             List.of("sh", "-c", script), List.of("true"), List.of("cat", "pid"), List.of());
     return new ServiceStart("n1", command, directory)
-        .startService(directory.resolve("log"), _ -> {});
+        .startService(UUID.randomUUID().toString(), directory.resolve("log"), _ -> {});
   }
 
   private ProcessEntry findProcess(String pidFileName) throws IOException {

@@ -22,7 +22,11 @@ class NodeLogFilesTest {
 
   private void storeLogs(Path... logFiles) throws IOException {
     NodeLogFiles.storeLogs(
-        new RunDirectory(root), "n1", List.of(logFiles), new SecretRedactor(List.of("0nly-me")));
+        new RunDirectory(root),
+        new RedactedOutputs(root.resolve("agents/a1")),
+        "n1",
+        List.of(logFiles),
+        new SecretRedactor(List.of("0nly-me")));
   }
 
   @Test

@@ -24,12 +24,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(EnvironmentExtension.class)
 class AgentRecoveryTest {
@@ -281,37 +279,50 @@ class AgentRecoveryTest {
     verifyUnrecordedServerIsKilled(environment, directory, "foreground");
   }
 
-  @ExtendedTest
-  @Test
-  @ExpectedToFail("A service has no exit watcher by which it can be found")
-  void serviceThatIsInNoRecordDoesNotOutliveTheRun(@TempDir Path directory) throws Exception {
-    // ExpectedToFail does not apply to a parameterized test.
-    EnvironmentExtension.runMethod(
-        getClass(),
-        "verifyUnrecordedServiceIsKilled",
-        Environment.LOCAL_WITHOUT_ROOT_OR_NFT,
-        directory);
-  }
-
-  void verifyUnrecordedServiceIsKilled(Environment environment, @TempDir Path directory)
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void serviceThatIsInNoRecordDoesNotOutliveTheRun(Environment environment, @TempDir Path directory)
       throws Exception {
     verifyUnrecordedServerIsKilled(environment, directory, "service");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void cleanupStopsAManagedServiceThatIsInNoRecord(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      List<ProcessEntry> tree = restartWithoutRecord(agent, "managed-service");
+      try {
+        AgentCleanup.cleanUp(agent.getAgentDirectory(), Map.of());
+
+        waitUntil("the service has stopped", () -> !tree.getFirst().isAlive());
+      } finally {
+        ProcessTree.killProcesses(tree);
+      }
+    }
+  }
+
+  /** Kills the agent after the restart, and returns the processes of the node. */
+  private static List<ProcessEntry> restartWithoutRecord(AgentFixture agent, String style)
+      throws Exception {
+    agent.startRun(RUN_ID, 1, Map.of("style", style));
+    agent.applyFault(1, new Fault.Crash(List.of("n1")));
+    // Every write of the record fails while its temporary file is a directory.
+    Path temporaryFile = agent.resolveRunFile("agents/n1/processes/n1.json.tmp");
+    Files.delete(temporaryFile);
+    Files.createDirectory(temporaryFile);
+    agent.healFault(1);
+    agent.awaitNode("n1");
+    List<ProcessEntry> tree = agent.listTree("n1");
+    agent.killAgent();
+    Files.delete(temporaryFile);
+    return tree;
   }
 
   private static void verifyUnrecordedServerIsKilled(
       Environment environment, Path directory, String style) throws Exception {
     try (var agent = new AgentFixture(environment, directory, Map.of())) {
-      agent.startRun(RUN_ID, 1, Map.of("style", style));
-      agent.applyFault(1, new Fault.Crash(List.of("n1")));
-      // Every write of the record fails while its temporary file is a directory.
-      Path temporaryFile = agent.resolveRunFile("agents/n1/processes/n1.json.tmp");
-      Files.delete(temporaryFile);
-      Files.createDirectory(temporaryFile);
-      agent.healFault(1);
-      agent.awaitNode("n1");
-      List<ProcessEntry> tree = agent.listTree("n1");
-      agent.killAgent();
-      Files.delete(temporaryFile);
+      List<ProcessEntry> tree = restartWithoutRecord(agent, style);
       try {
         agent.startAgent();
         agent.rejoinRun(1);

@@ -39,7 +39,12 @@ public final class ProbePlugin implements DatabasePlugin {
         PluginOption.ofChoice("stop-seconds", "The stop timeout", "20", "1"),
         PluginOption.ofSecret("password", "Passed on the command line"),
         PluginOption.ofChoice(
-            "style", "How the node runs", "foreground", "service", "unprivileged"));
+            "style",
+            "How the node runs",
+            "foreground",
+            "service",
+            "managed-service",
+            "unprivileged"));
   }
 
   @Override
@@ -98,7 +103,11 @@ public final class ProbePlugin implements DatabasePlugin {
                   node.host(),
                   Integer.toString(node.port()),
                   cluster.options().getOrDefault("password", "")));
-      if (cluster.getOption("style").equals("service")) {
+      if (cluster.getOption("style").equals("managed-service")) {
+        // As under a service manager, the server does not inherit the marker.
+        program = "env -u ISOPROOF_PROCESS prlimit --locks=unlimited: " + program;
+      }
+      if (cluster.getOption("style").endsWith("service")) {
         return new NodeCommand.Service(
             List.of("sh", "-c", program + "  & echo $! > pid;  " + START_BARRIER),
             List.of("sh", "-c", "kill $(cat pid)"),
