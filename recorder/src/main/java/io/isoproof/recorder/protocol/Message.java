@@ -8,7 +8,7 @@ public sealed interface Message {
   /**
    * Writer to recorder: consecutive batches. Without batches it is a probe.
    *
-   * @param firstRetainedSequence the first batch that the writer can still send
+   * @param firstRetainedSequence the first batch that the writer can still send. All earlier ones are recorded
    * @param attempt counts the writer's retransmissions to this recorder; echoed
    * @param invocationCount the number of invocations in the stream's recorded batches
    * @param sendStamp the writer's clock; echoed
@@ -93,6 +93,8 @@ public sealed interface Message {
    * @param active this incarnation has caught up; only then is the summary a vote
    * @param sealStored the disk holds the seal of {@code group} and every batch that it names
    * @param fetchIntervalMillis the least time between a peer's requests; 0 unless compaction lags
+   * @param missingLengths lengths above {@code lengths} that some recorder holds unless a majority
+   *     has lost data
    */
   record Summary(
       int recorder,
@@ -102,6 +104,7 @@ public sealed interface Message {
       boolean sealStored,
       int fetchIntervalMillis,
       StreamCounts lengths,
+      StreamCounts missingLengths,
       StreamCounts invocationCounts)
       implements Message {
     /** Returns whether {@code known} shows no later incarnation of the sender. */

@@ -236,6 +236,16 @@ final class CatchUp {
         .orElse(0);
   }
 
+  /** Returns whether, for each stream of {@code lengths}, a reachable peer holds that length. */
+  boolean canCopyFromPeers(StreamCounts lengths) {
+    return lengths.toMap().entrySet().stream()
+        .allMatch(
+            entry ->
+                peers.values().stream()
+                    .filter(this::isReachable)
+                    .anyMatch(peer -> peer.latest().getCount(entry.getKey()) >= entry.getValue()));
+  }
+
   private void abandonSource() {
     peers.remove(source);
     source = (source + 1) % recorders.size();

@@ -21,6 +21,8 @@ final class Recovery {
   private final int index;
   private final int recorderCount;
   private final Storage storage;
+  private final RequiredLengths requiredLengths;
+  private final Map<Integer, Summary> latestSummaries = new TreeMap<>();
 
   /** For each peer, its first summary with its current vector and flags: a target that is fixed. */
   private final Map<Integer, Summary> targets = new TreeMap<>();
@@ -31,13 +33,18 @@ final class Recovery {
    */
   private List<Summary> majorityVotes = List.of();
 
-  Recovery(int index, int recorderCount, Storage storage) {
+  private boolean lossProven;
+
+  Recovery(int index, int recorderCount, Storage storage, RequiredLengths requiredLengths) {
     this.index = index;
     this.recorderCount = recorderCount;
     this.storage = storage;
+    this.requiredLengths = requiredLengths;
   }
 
   void onSummary(Summary summary) {
+    latestSummaries.put(summary.recorder(), summary);
+    requiredLengths.addLengths(summary.missingLengths());
     Summary target = targets.get(summary.recorder());
     if (target == null
         || target.active() != summary.active()
@@ -47,11 +54,25 @@ final class Recovery {
     }
   }
 
+  /**
+   * Returns whether a required batch has been on no disk at one instant, even if this recorder was
+   * active by then.
+   */
+  boolean detectLoss(CrashVector known) {
+    lossProven |=
+        haveAllPeersAnswered(latestSummaries, known)
+            && requiredLengths.isBatchMissingFromAll(latestSummaries.values());
+    return lossProven;
+  }
+
   /** Returns {@code ACTIVE} if the recorder has caught up, and otherwise what it waits for. */
   State evaluateProgress(GroupState group, boolean complete) {
     List<Summary> activePeers =
         targets.values().stream().filter(peer -> isVote(peer, group.vector())).toList();
     if (isMajority(activePeers.size())) {
+      if (!complete && !activePeers.equals(majorityVotes)) {
+        requiredLengths.addVotes(activePeers, recorderCount);
+      }
       majorityVotes = activePeers;
     } else if (!majorityVotes.stream().allMatch(vote -> namesIncarnation(vote, group.vector()))) {
       majorityVotes = List.of();
@@ -59,7 +80,7 @@ final class Recovery {
     if (isMajority(majorityVotes.stream().filter(this::isCovered).count())) {
       return State.ACTIVE;
     }
-    if (!haveAllPeersAnswered(group.vector())) {
+    if (!haveAllPeersAnswered(targets, group.vector())) {
       return isMajority(activePeers.size()) ? State.CATCHING_UP : State.WAITING_FOR_PEERS;
     }
     boolean allPeersCovered = targets.values().stream().allMatch(this::isCovered);
@@ -67,7 +88,7 @@ final class Recovery {
       // The batches that remain to be copied may still cover majorityVotes.
       return majorityVotes.isEmpty() || allPeersCovered ? State.MAJORITY_LOST : State.CATCHING_UP;
     }
-    return allPeersCovered ? State.ACTIVE : State.CATCHING_UP;
+    return allPeersCovered && requiredLengths.getMissingLengths().size() == 0 ? State.ACTIVE : State.CATCHING_UP;
   }
 
   /** Returns whether the complete disks, this recorder's included, form a majority. */
@@ -87,9 +108,9 @@ final class Recovery {
    * Equal vectors prove that every summary was sent after the last restart of any recorder, so the
    * summaries together cover all that the disks held at that instant.
    */
-  private boolean haveAllPeersAnswered(CrashVector known) {
-    return targets.size() == recorderCount - 1
-        && targets.values().stream().allMatch(peer -> peer.group().vector().equals(known));
+  private boolean haveAllPeersAnswered(Map<Integer, Summary> summaries, CrashVector known) {
+    return summaries.size() == recorderCount - 1
+        && summaries.values().stream().allMatch(peer -> peer.group().vector().equals(known));
   }
 
   private long countCompleteDisks(boolean complete) {

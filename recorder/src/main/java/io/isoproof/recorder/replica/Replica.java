@@ -52,6 +52,7 @@ public final class Replica implements StateMachine {
   private final List<? extends Endpoint> recorders;
   private final Storage storage;
   private final Environment environment;
+  private final RequiredLengths requiredLengths;
   private final Recovery recovery;
   private final CatchUp catchUp;
   private final WriterCounter writers;
@@ -85,7 +86,8 @@ public final class Replica implements StateMachine {
     this.recorders = recorders;
     this.storage = storage;
     this.environment = environment;
-    recovery = new Recovery(index, recorders.size(), storage);
+    requiredLengths = new RequiredLengths(storage);
+    recovery = new Recovery(index, recorders.size(), storage, requiredLengths);
     catchUp = new CatchUp(index, recorders, storage, environment);
     writers = new WriterCounter(environment.readTimerNanos());
     admission = new AdmissionControl(storage::getCompactionBacklog, environment.timer());
@@ -163,7 +165,7 @@ public final class Replica implements StateMachine {
         getReportedState(),
         group.vector().getIncarnation(index),
         group.fence().epoch(),
-        complete,
+        complete && (isActive() || catchUp.canCopyFromPeers(requiredLengths.getMissingLengths())),
         isSealStored(),
         lengths.size(),
         lengths.getTotal(),
@@ -202,6 +204,7 @@ public final class Replica implements StateMachine {
     if (!append.vector().equals(group.vector())) {
       mergeGroup(group.withVector(append.vector()));
     }
+    requiredLengths.addLength(append.stream(), append.firstRetainedSequence());
     // Without space, the message counts as lost: a later probe finds the gap.
     if (isActive() && storage.hasSpaceFor(append.stream())) {
       long arrivalReading = environment.readStamp();
@@ -287,8 +290,14 @@ public final class Replica implements StateMachine {
   }
 
   private void updateProgress() {
-    State current =
-        progress == State.ACTIVE ? progress : recovery.evaluateProgress(group, complete);
+    State current = progress;
+    if (recovery.detectLoss(group.vector())) {
+      current = State.MAJORITY_LOST;
+      // This is durable, and makes readers of the directory report a gap.
+      complete = false;
+    } else if (progress != State.ACTIVE) {
+      current = recovery.evaluateProgress(group, complete);
+    }
     if (current != progress) {
       progress = current;
       progressNanos = environment.readTimerNanos();
@@ -369,6 +378,7 @@ public final class Replica implements StateMachine {
         isSealStored(),
         storage.getCompactionBacklog().computeFetchIntervalMillis(),
         storage.getLengths(),
+        requiredLengths.getMissingLengths(),
         invocations.getCounts());
   }
 }

@@ -158,6 +158,7 @@ final class CatchUpTest {
               false,
               fetchIntervalMillis,
               StreamCounts.copyOf(Map.of(0, PEER_LENGTH)),
+              StreamCounts.EMPTY,
               StreamCounts.EMPTY),
           urgent);
     }

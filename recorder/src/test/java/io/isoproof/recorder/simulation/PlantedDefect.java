@@ -89,7 +89,7 @@ enum PlantedDefect {
           summary.active(),
           summary.sealStored(),
           summary.fetchIntervalMillis(),
-          summary.lengths(),
+          summary.lengths(), summary.missingLengths(),
           summary.invocationCounts());
     }
   };

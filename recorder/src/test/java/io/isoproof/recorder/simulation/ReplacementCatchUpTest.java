@@ -78,7 +78,6 @@ final class ReplacementCatchUpTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void onlyPeerWithTheBatchDoesNotVoteWithoutItAfterARollback() {
     deliverSummariesWithoutBatch();
     recorders.get(2).restartWithOldDisk();

@@ -106,6 +106,10 @@ final class SimulatedRecorder {
     return process.isRunning() ? replica.getStatus().state() : RecorderStatus.State.UNREACHABLE;
   }
 
+  boolean reportsCompleteDisk() {
+    return replica.getStatus().complete();
+  }
+
   boolean hasSeal(int epoch) {
     return isActive()
         && replica.getStatus().sealed()

@@ -1,0 +1,93 @@
+package io.isoproof.recorder.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.history.batch.BatchEncoder;
+import io.isoproof.history.storage.RunLayout;
+import io.isoproof.recorder.RecorderStatus.State;
+import io.isoproof.recorder.control.ControlSession;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Recorders 0 and 2 of three acknowledged a batch while recorder 1 was cut off. Its writer has
+ * released it, and recorder 2 restarts with a disk from before the batch.
+ */
+final class OldDiskTest {
+  private static final int CONTROL_STREAM = -1;
+  private static final int WRITER_ID = 3;
+
+  /** Long enough for every retry that can succeed. */
+  private static final long SETTLE_MILLIS = 20_000;
+
+  private final Scheduler scheduler = new Scheduler(0);
+  private final SimulatedNetwork network = new SimulatedNetwork(scheduler, 3);
+  private final RecorderMachines machines =
+      new RecorderMachines(scheduler, network, PlantedDefect.NONE);
+  private final List<SimulatedRecorder> recorders = machines.current;
+
+  @BeforeEach
+  void recordBatchAndRollBackDisk() {
+    SimulatedProcess writer = network.addProcess(_ -> {});
+    ControlSession session =
+        new ControlSession(network.getRecorderEndpoints(writer), writer.createEnvironment());
+    writer.start(session);
+    network.heal();
+    CompletableFuture<?> acquisition = session.acquireEpoch();
+    runWithOnly(0, 1, 2, WRITER_ID);
+    assertThat(acquisition).isCompleted();
+    recorders.forEach(SimulatedRecorder::copyDisk);
+    CompletableFuture<?> append = session.append(BatchEncoder.encodeControlRecord("{}"));
+    runWithOnly(0, 2, WRITER_ID);
+    assertThat(append).isCompleted();
+    recorders.get(2).restartWithOldDisk();
+  }
+
+  @Test
+  void oldDiskIsNotReportedAsCompleteUntilTheOnlyCopyReturns() {
+    runWithOnly(1, 2, WRITER_ID);
+    assertThat(recorders.get(2).reportsCompleteDisk()).isFalse();
+
+    runWithOnly(0, 1, 2, WRITER_ID);
+    assertThat(recorders)
+        .allMatch(recorder -> recorder.isActive() && recorder.getLength(CONTROL_STREAM) == 1)
+        .allMatch(SimulatedRecorder::reportsCompleteDisk);
+  }
+
+  @Test
+  void lossOfTheOnlyCopyIsReportedAfterTheWriterHasGone() {
+    runWithOnly(1, WRITER_ID);
+    int replacementId = machines.replaceRecorder(0, network.getLatestPlacement()).getProcessId();
+    runWithOnly(1, 2, replacementId);
+    assertThatLossIsReported();
+
+    recorders.forEach(recorder -> recorder.crash(true));
+    runWithOnly(1, 2, replacementId);
+    assertThatLossIsReported();
+  }
+
+  @Test
+  void activeRecordersReportTheLossWhenTheWriterReturns() {
+    recorders.get(0).restartWithOldDisk();
+    runWithOnly(0, 1, 2);
+    assertThat(recorders).allMatch(SimulatedRecorder::isActive);
+
+    runWithOnly(0, 1, 2, WRITER_ID);
+    assertThatLossIsReported();
+  }
+
+  /** A reader reports a gap unless a majority of the directories has a membership file. */
+  private void assertThatLossIsReported() {
+    assertThat(recorders).extracting(SimulatedRecorder::getState).containsOnly(State.MAJORITY_LOST);
+    assertThat(recorders)
+        .noneMatch(recorder -> recorder.getDisk().listFiles().contains(RunLayout.MEMBERSHIP_FILE));
+  }
+
+  private void runWithOnly(Integer... connectedProcesses) {
+    network.connectOnly(Set.of(connectedProcesses));
+    scheduler.runFor(SETTLE_MILLIS);
+  }
+}
