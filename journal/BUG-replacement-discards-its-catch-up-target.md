@@ -12,12 +12,14 @@ stream lengths that r2 and r3 had reported, and so could not prove that r3's cop
 active when it holds their lengths, from whichever peer. That is as safe as having copied everything at that instant.
 It reports `MAJORITY_LOST` only after it has copied what its peers hold. No format or message changed.
 
-**Still open.** In both cases two of three recorders lack data at once, which exceeds the condition of guarantee P1.
+A peer's rollback in that time is [now detected](BUG-old-disk-is-not-detected.md).
 
-| Case | Result | What a fix needs |
-|---|---|---|
-| The peer's disk is damaged before the replacement has a majority's votes, for example while its process starts | `MAJORITY_LOST` and `unknown`, even if the replaced machine returns intact | A replaced recorder as a source of catch-up |
-| The only peer with a batch restarts with an old, intact disk before the replacement has copied it | All three become active without the batch, and the history has no gap | Summaries that tell a recorder which lengths its earlier incarnation reported |
+**Still open.** If the peer's disk is damaged before the replacement has a majority's votes, the result is `MAJORITY_LOST` and `unknown`, even if the replaced machine returns intact.
+Two of three recorders then lack data at once, which exceeds the condition of guarantee P1.
+
+A replacement could copy the replaced disk and then count as complete. That is right only if no later incarnation was ever active, and one that has lost its own disk cannot know.
+Without that proof, a loss that is detected today would be silent. A fix therefore needs a durable mark on a majority before a replacement's first vote,
+a replaced recorder that still serves its batches, and a coordinator that starts it again and waits for it. This was designed, but not built.
 
 **Test.** `ReplacementCatchUpTest.copiesFromTheIntactPeerAfterTheOtherLosesItsDisk` fails without the fix.
-`usesTheReplacedDiskIfAPeerLosesItsOwnBeforeItAnswers` and `onlyPeerWithTheBatchDoesNotVoteWithoutItAfterARollback` are expected to fail.
+`usesTheReplacedDiskIfAPeerLosesItsOwnBeforeItAnswers` is expected to fail.

@@ -5,7 +5,8 @@ package io.isoproof.recorder;
  *
  * @param incarnation increases with each start; 0 until enough peers have answered
  * @param epoch the highest coordinator epoch that the recorder knows
- * @param complete the disk has been caught up at some time and has shown no damage since. Until the recorder is active, also false while neither it nor a reachable peer has a recorded batch
+ * @param complete the disk has been caught up at some time and has shown no damage since. Until the
+ *     recorder is active, also false while neither it nor a reachable peer has a recorded batch
  * @param missingBatchCount batches that peers are known to hold and this recorder does not
  * @param invocationTotal covers every stored batch and every count that a writer or peer reported
  * @param lowSpace true when the run should stop and seal

@@ -77,7 +77,8 @@ final class ReplayRecorder implements ConnectionHandler, AutoCloseable {
                 true,
                 false,
                 0,
-                StreamCounts.copyOf(lengths), StreamCounts.EMPTY,
+                StreamCounts.copyOf(lengths),
+                StreamCounts.EMPTY,
                 StreamCounts.EMPTY);
     ByteBuf frame = connection.getChannel().alloc().ioBuffer();
     MessageCodec.encode(reply, frame);

@@ -64,6 +64,10 @@ final class RecorderReplacer {
   private final long[] activeMillis;
 
   private final Set<Location> locationsWithoutSpare = new HashSet<>();
+
+  /** The moves that this coordinator made when the replaced disk cannot have had an only copy. */
+  private final Set<RecorderLocation> verifiedMoves = new HashSet<>();
+
   private final Throttle stopThrottle;
 
   /** Null until this coordinator can append to the log. */
@@ -215,8 +219,12 @@ final class RecorderReplacer {
             .getTimeouts()
             .recorderMajority()
             .minus(context.getTimeouts().agent().multipliedBy(2));
-    return !isMajority(statuses, peer -> peer.index() != index && RecorderSupervisor.isActive(peer))
+    return !hasActiveMajorityWithout(index, statuses)
         && context.loop().getRunningMillis() - activeMillis[index] < timeout.toMillis();
+  }
+
+  private static boolean hasActiveMajorityWithout(int index, List<RecorderStatus> statuses) {
+    return isMajority(statuses, peer -> peer.index() != index && RecorderSupervisor.isActive(peer));
   }
 
   private static boolean isMajority(
@@ -236,6 +244,11 @@ final class RecorderReplacer {
       AgentDescription agent = spare.get();
       String address = Addresses.format(agent.host(), agent.firstPort() + index);
       var location = new RecorderLocation(address, failed.placementEpoch() + 1, agent.name());
+      if (firstStart || hasActiveMajorityWithout(index, statuses)) {
+        verifiedMoves.add(location);
+      } else {
+        verifiedMoves.remove(location);
+      }
       // Only at the first start may no other recorder answer.
       if (statuses.stream()
           .noneMatch(peer -> peer.index() != index && RecorderSupervisor.isReachable(peer))) {
@@ -337,11 +350,17 @@ final class RecorderReplacer {
   }
 
   private void logReplacements() {
-    for (Location location : getLocations()) {
+    RecorderPlacement placement = context.getPlacement().toRecorderPlacement();
+    for (int index = 0; index < workingMillis.length; index++) {
+      Location location = getLocations().get(index);
       if (location.placementEpoch() > 0
           && loggedLocations != null
           && loggedLocations.add(location)) {
-        context.log().appendRecord(new RecorderReplaced(context.getWallTimeMillis(), location));
+        boolean unverifiedDisks = !verifiedMoves.contains(placement.getLocation(index));
+        context
+            .log()
+            .appendRecord(
+                new RecorderReplaced(context.getWallTimeMillis(), location, unverifiedDisks));
       }
     }
   }

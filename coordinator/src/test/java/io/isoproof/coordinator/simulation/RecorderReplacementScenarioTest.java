@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.SimulatedRecorders.RecorderProcess;
+import io.isoproof.history.ControlRecord;
+import io.isoproof.history.PossibleLoss;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
@@ -88,6 +90,25 @@ class RecorderReplacementScenarioTest {
     assertThat(run.readLog().getRecorderReplacements())
         .extracting(replacement -> replacement.location().name())
         .containsExactly("r1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void historyShowsAPossibleLossOnlyIfAPeerRestartedBeforeTheMove(boolean peerRestarts) {
+    SimulatedRun run = startRun(1);
+    new FailureInjector(run)
+        .scheduleMachineFailure(100_000, "recorder-1", FailureKind.CRASH, 3_600_000);
+    if (peerRestarts) {
+      run.scheduleInPhase(RunPhase.RUNNING, 100_500, () -> getRecorder("r2").killProcess());
+    }
+
+    run.awaitEnd();
+
+    assertThat(run.readLog().getRecorderReplacements())
+        .singleElement()
+        .extracting(replacement -> new ControlRecord(-1, 0, replacement.encodeJson()))
+        .extracting(PossibleLoss::hasUnverifiedDisks)
+        .isEqualTo(peerRestarts);
   }
 
   /** The machine of r1 is off for {@code outageMillis}, and other recorders restart meanwhile. */

@@ -8,7 +8,8 @@ public sealed interface Message {
   /**
    * Writer to recorder: consecutive batches. Without batches it is a probe.
    *
-   * @param firstRetainedSequence the first batch that the writer can still send. All earlier ones are recorded
+   * @param firstRetainedSequence the first batch that the writer can still send. All earlier ones
+   *     are recorded
    * @param attempt counts the writer's retransmissions to this recorder; echoed
    * @param invocationCount the number of invocations in the stream's recorded batches
    * @param sendStamp the writer's clock; echoed

@@ -88,7 +88,9 @@ final class Recovery {
       // The batches that remain to be copied may still cover majorityVotes.
       return majorityVotes.isEmpty() || allPeersCovered ? State.MAJORITY_LOST : State.CATCHING_UP;
     }
-    return allPeersCovered && requiredLengths.getMissingLengths().size() == 0 ? State.ACTIVE : State.CATCHING_UP;
+    return allPeersCovered && requiredLengths.getMissingLengths().size() == 0
+        ? State.ACTIVE
+        : State.CATCHING_UP;
   }
 
   /** Returns whether the complete disks, this recorder's included, form a majority. */

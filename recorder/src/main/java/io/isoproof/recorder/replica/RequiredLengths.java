@@ -53,7 +53,9 @@ final class RequiredLengths {
 
   /** Returns the required length of each stream that is shorter on this recorder's disk. */
   StreamCounts getMissingLengths() {
-    lengthsByStream.entrySet().removeIf(entry -> entry.getValue() <= storage.getLength(entry.getKey()));
+    lengthsByStream
+        .entrySet()
+        .removeIf(entry -> entry.getValue() <= storage.getLength(entry.getKey()));
     return StreamCounts.copyOf(lengthsByStream);
   }
 
@@ -69,7 +71,8 @@ final class RequiredLengths {
               long requiredLength = entry.getValue();
               long storedLength = storage.getLength(stream);
               for (Summary summary : summaries) {
-                requiredLength = Math.min(requiredLength, summary.missingLengths().getCount(stream));
+                requiredLength =
+                    Math.min(requiredLength, summary.missingLengths().getCount(stream));
                 storedLength = Math.max(storedLength, summary.lengths().getCount(stream));
               }
               return storedLength < requiredLength;

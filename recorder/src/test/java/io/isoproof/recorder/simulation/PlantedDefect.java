@@ -89,7 +89,8 @@ enum PlantedDefect {
           summary.active(),
           summary.sealStored(),
           summary.fetchIntervalMillis(),
-          summary.lengths(), summary.missingLengths(),
+          summary.lengths(),
+          summary.missingLengths(),
           summary.invocationCounts());
     }
   };
