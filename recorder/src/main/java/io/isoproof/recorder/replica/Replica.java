@@ -120,6 +120,7 @@ public final class Replica implements StateMachine {
   public void onTick() {
     catchUp.onTick();
     updateProgress();
+    storage.setSuspect(isDiskSuspect());
     if (environment.readTimerNanos() - summaryNanos >= SUMMARY_INTERVAL_NANOS) {
       queueSummaryForPeers();
     }
@@ -165,7 +166,7 @@ public final class Replica implements StateMachine {
         getReportedState(),
         group.vector().getIncarnation(index),
         group.fence().epoch(),
-        complete && (isActive() || catchUp.canCopyFromPeers(requiredLengths.getMissingLengths())),
+        complete && !isDiskSuspect(),
         isSealStored(),
         lengths.size(),
         lengths.getTotal(),
@@ -317,6 +318,11 @@ public final class Replica implements StateMachine {
   /** Returns whether this incarnation has caught up, and so acknowledges and votes. */
   public boolean isActive() {
     return progress == State.ACTIVE && group.established();
+  }
+
+  /** Returns whether the disk may be old, and an unreachable peer have the only copy of a batch. */
+  private boolean isDiskSuspect() {
+    return !isActive() && !catchUp.canCopyFromPeers(requiredLengths.getMissingLengths());
   }
 
   private boolean isSealStored() {

@@ -22,6 +22,12 @@ public interface Storage {
   /** Replaces the state, durably. */
   void saveState(DurableState state);
 
+  /**
+   * Sets whether the disk may be an old copy, which readers of an unsealed run must not count as
+   * intact. Unlike damage, this does not outlast the incarnation.
+   */
+  void setSuspect(boolean suspect);
+
   /** Returns the number of consecutive batches of {@code stream}, from sequence number 0. */
   long getLength(int stream);
 

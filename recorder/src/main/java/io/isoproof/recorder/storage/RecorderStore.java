@@ -41,6 +41,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
   private final StoredSamples storedSamples = new StoredSamples();
   private final int logBytes;
   private int listedFileCount;
+  private boolean suspect;
 
   /**
    * Loads the directory.
@@ -96,6 +97,15 @@ public final class RecorderStore implements Storage, AutoCloseable {
     }
     stateFile.saveState(state);
     updateMembershipFile();
+  }
+
+  @Override
+  public void setSuspect(boolean suspect) {
+    if (suspect != this.suspect) {
+      this.suspect = suspect;
+      syncLogs();
+      updateMembershipFile();
+    }
   }
 
   @Override
@@ -223,7 +233,9 @@ public final class RecorderStore implements Storage, AutoCloseable {
   /** Requires synced logs. */
   private void updateMembershipFile() {
     listedFileCount = catalog.getFileCount();
-    if (getState().complete()) {
+    if (suspect) {
+      disk.deleteFile(RunLayout.MEMBERSHIP_FILE);
+    } else if (getState().complete()) {
       membershipFile.writeLengths(getLengths());
     }
   }

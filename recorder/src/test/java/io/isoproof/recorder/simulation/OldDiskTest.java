@@ -50,11 +50,13 @@ final class OldDiskTest {
   void oldDiskIsNotReportedAsCompleteUntilTheOnlyCopyReturns() {
     runWithOnly(1, 2, WRITER_ID);
     assertThat(recorders.get(2).reportsCompleteDisk()).isFalse();
+    assertThat(hasMembershipFile(recorders.get(2))).isFalse();
 
     runWithOnly(0, 1, 2, WRITER_ID);
     assertThat(recorders)
         .allMatch(recorder -> recorder.isActive() && recorder.getLength(CONTROL_STREAM) == 1)
-        .allMatch(SimulatedRecorder::reportsCompleteDisk);
+        .allMatch(SimulatedRecorder::reportsCompleteDisk)
+        .allMatch(OldDiskTest::hasMembershipFile);
   }
 
   @Test
@@ -79,11 +81,14 @@ final class OldDiskTest {
     assertThatLossIsReported();
   }
 
-  /** A reader reports a gap unless a majority of the directories has a membership file. */
   private void assertThatLossIsReported() {
     assertThat(recorders).extracting(SimulatedRecorder::getState).containsOnly(State.MAJORITY_LOST);
-    assertThat(recorders)
-        .noneMatch(recorder -> recorder.getDisk().listFiles().contains(RunLayout.MEMBERSHIP_FILE));
+    assertThat(recorders).noneMatch(OldDiskTest::hasMembershipFile);
+  }
+
+  /** A reader reports a gap unless a majority of the directories has a membership file. */
+  private static boolean hasMembershipFile(SimulatedRecorder recorder) {
+    return recorder.getDisk().listFiles().contains(RunLayout.MEMBERSHIP_FILE);
   }
 
   private void runWithOnly(Integer... connectedProcesses) {

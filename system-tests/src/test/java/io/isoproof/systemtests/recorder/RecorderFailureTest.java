@@ -150,6 +150,28 @@ final class RecorderFailureTest {
   }
 
   @Test
+  void oldDisksThatTheWritersExposeLeaveAGap() throws Exception {
+    startRun(3);
+    for (int index = 0; index < 3; index++) {
+      signalRecorder(index, "STOP");
+      runProgram("cp", "-r", recorders.getDirectory(index), directory.resolve("old-" + index));
+      signalRecorder(index, "CONT");
+    }
+    awaitPhase();
+    destroyRecorders(0, 1, 2);
+    for (int index = 0; index < 3; index++) {
+      Files.move(directory.resolve("old-" + index), recorders.getDirectory(index));
+      recorders.startRecorder(index);
+    }
+
+    awaitStatuses(status -> status.state() == State.MAJORITY_LOST);
+    recorders.close();
+    try (RunHistory history = RunHistory.open(directory)) {
+      assertThat(history.getGaps()).isNotEmpty();
+    }
+  }
+
+  @Test
   void fullDisksSignalLowSpaceAndStillTakeControlRecordsAndTheSeal() throws Exception {
     long maxBytes = 12 << 20;
     startRecorders(3, maxBytes);
