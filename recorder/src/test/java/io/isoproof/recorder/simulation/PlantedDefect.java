@@ -90,6 +90,7 @@ enum PlantedDefect {
           summary.sealStored(),
           summary.fetchIntervalMillis(),
           summary.lengths(),
+          summary.missingLengths(),
           summary.invocationCounts());
     }
   };
