@@ -5,6 +5,7 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.CycleClass;
 import io.isoproof.proof.OrderScope;
+import io.isoproof.proof.Proof;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Which anomaly types a check looks for.
@@ -108,6 +110,16 @@ record AnomalyPolicy(
     return forbiddenTypes.stream()
         .filter(type -> type.isCycle() && isWidestType(type, forbiddenTypes))
         .toList();
+  }
+
+  /** Returns the cycle types that can change a verdict which none of {@code proofs} decides. */
+  Set<AnomalyType> selectDecisiveCycleTypes(List<Proof> proofs) {
+    Set<AnomalyType> decisiveTypes = EnumSet.noneOf(AnomalyType.class);
+    Stream.concat(Stream.of(forbiddenTypes), forbiddenTypesByModel.values().stream())
+        .filter(types -> proofs.stream().noneMatch(proof -> proof.violates(types)))
+        .forEach(decisiveTypes::addAll);
+    decisiveTypes.removeIf(type -> !type.isCycle());
+    return decisiveTypes;
   }
 
   /** Tests the forbidden types of the overall verdict and of each model's. */

@@ -12,11 +12,13 @@ import io.isoproof.checker.search.CycleSearch;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.SupplementaryTimeline;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.OrderScope;
 import io.isoproof.proof.Proof;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stages of one check and their resources. A live check differs from a cold one only in running
@@ -40,6 +43,7 @@ final class CheckPipeline implements AutoCloseable {
 
   private final HistorySource history;
   private final CheckOptions options;
+  private final Tuning tuning;
   private final AnomalyPolicy policy;
   private final WorkerPool pool;
   private final Storage storage;
@@ -49,10 +53,12 @@ final class CheckPipeline implements AutoCloseable {
   private final CycleSearch search;
   private final ProofCollector collector;
   private int reportedEvidence;
+  private boolean hasLinkedCommittedWriters;
 
   CheckPipeline(HistorySource history, CheckOptions options, Tuning tuning, boolean isLive) {
     this.history = history;
     this.options = options;
+    this.tuning = tuning;
     policy = AnomalyPolicy.fromOptions(options);
     int partitionCount =
         history.isComplete()
@@ -87,13 +93,17 @@ final class CheckPipeline implements AutoCloseable {
             tuning.maxBatchSize());
     inference = new Inference(history, settings, graph, timeline, pool, storage);
     search = new CycleSearch(graph, timeline, pool, policy.searchedTypes(), tuning.visitsPerPage());
-    collector =
-        new ProofCollector(
-            policy,
-            inference,
-            search,
-            new ProofFactory(
-                history, inference, graph, timeline, pool, tuning.getWalkSegmentLength()));
+    collector = createCollector(search, timeline, null);
+  }
+
+  private ProofCollector createCollector(
+      CycleSearch cycleSearch, Timeline timeline, @Nullable SupplementaryTimeline supplement) {
+    return new ProofCollector(
+        policy,
+        inference,
+        cycleSearch,
+        new ProofFactory(
+            history, supplement, inference, graph, timeline, pool, tuning.getWalkSegmentLength()));
   }
 
   /** Analyzes the remaining blocks and returns the result. */
@@ -120,21 +130,59 @@ final class CheckPipeline implements AutoCloseable {
   }
 
   private List<Proof> collectFinalProofs(boolean hasGaps) {
-    List<Finding> conflicts = List.of();
-    if (policy.mayPermitDirtyReads() && (search.mayHaveWriteCycles() || hasUnorderedKey())) {
-      conflicts = inference.linkCommittedWriters();
-      inference.publishGraph();
-      search.updateWriteCycles();
-    }
+    List<Finding> conflicts = linkCommittedWriters(search);
     List<Proof> proofs = new ArrayList<>(collector.collectFinalProofs(hasGaps, conflicts));
     proofs.removeIf(
         proof -> proof.type() == AnomalyType.GARBAGE_READ && history.hasMissingIndexes());
+    addSupplementaryProofs(proofs);
     if (policy.searchedTypes().stream().anyMatch(policy::needsUncertainWriteCycles)) {
       graph.assumeCommittedReads();
       search.updateWriteCycles();
-      proofs.addAll(collector.collectWriteCycles());
+      proofs.addAll(collector.collectCycles(AnomalyType::isWriteCycle));
+      addSupplementaryProofs(proofs);
     }
     return proofs;
+  }
+
+  /** Calls {@link Inference#linkCommittedWriters} once, if that can reveal an anomaly. */
+  private List<Finding> linkCommittedWriters(CycleSearch cycleSearch) {
+    if (hasLinkedCommittedWriters
+        || !policy.mayPermitDirtyReads()
+        || !(cycleSearch.mayHaveWriteCycles() || hasUnorderedKey())) {
+      return List.of();
+    }
+    hasLinkedCommittedWriters = true;
+    List<Finding> conflicts = inference.linkCommittedWriters();
+    inference.publishGraph();
+    cycleSearch.updateWriteCycles();
+    return conflicts;
+  }
+
+  /** Searches each supplementary timeline, while real-time order can still change a verdict. */
+  private void addSupplementaryProofs(List<Proof> proofs) {
+    if (!hasRealtimeType(policy.selectDecisiveCycleTypes(proofs))) {
+      return;
+    }
+    for (SupplementaryTimeline supplement : history.listSupplementaryTimelines()) {
+      Set<AnomalyType> types = policy.selectDecisiveCycleTypes(proofs);
+      if (!hasRealtimeType(types)) {
+        return;
+      }
+      inference.visitTimeline(
+          supplement,
+          (timeline, timedPages) -> {
+            CycleSearch cycleSearch = search.createSearchOn(timeline, timedPages, types);
+            cycleSearch.updatePages();
+            // Only a key without one order has conflicts, and those have been collected.
+            var _ = linkCommittedWriters(cycleSearch);
+            proofs.addAll(
+                createCollector(cycleSearch, timeline, supplement).collectCycles(types::contains));
+          });
+    }
+  }
+
+  private static boolean hasRealtimeType(Set<AnomalyType> types) {
+    return types.stream().anyMatch(type -> type.getOrderScope() == OrderScope.REALTIME);
   }
 
   /** Returns why a garbage read has no proof. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -112,11 +113,13 @@ final class ProofCollector {
         .toList();
   }
 
-  /** Returns proofs of the write cycles that the search finds now, in each searched order scope. */
-  List<Proof> collectWriteCycles() {
+  /**
+   * Returns proofs of the cycles that the search finds now, for the types that pass {@code filter}.
+   */
+  List<Proof> collectCycles(Predicate<AnomalyType> filter) {
     List<CycleCandidate> cycles = new ArrayList<>();
     for (AnomalyType type : policy.searchedTypes()) {
-      if (type.isWriteCycle()) {
+      if (filter.test(type)) {
         cycles.addAll(selectCycles(type, cycles));
       }
     }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stale reads during a partition of the worker processes and the recorders, which later heals. */
 class PartitionedRunTest {
@@ -141,7 +140,6 @@ class PartitionedRunTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void provesAStaleReadOnTheMinoritySide() {
     run.sampleClocks(2_000, "012", "012");
     run.sampleClocks(500, "0", "12");
@@ -154,9 +152,6 @@ class PartitionedRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The samples of a stalled, isolated process outweigh those of its replacement",
-      withExceptions = AssertionError.class)
   void provesAStaleReadOfAProcessThatReplacesAStalledOneLateInThePartition() {
     run.sampleClocks(2_000, "012");
     run.sampleClocks(17_000, "2");
@@ -171,9 +166,6 @@ class PartitionedRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The timeline stays on an unreachable recorder if the others sync slowly",
-      withExceptions = AssertionError.class)
   void provesAStaleReadOfAProcessThatReachesOnlyRecordersWithSlowDisks() {
     run.setSyncDuration(1, 300);
     run.setSyncDuration(2, 300);

@@ -63,6 +63,19 @@ public interface HistorySource extends AutoCloseable {
   /** Returns the evidence for two ranks if {@code latestEnd(earlier) < earliestStart(later)}. */
   Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank);
 
+  /** Returns the further timelines of a complete history. Most histories need none. */
+  default List<SupplementaryTimeline> listSupplementaryTimelines() {
+    return List.of();
+  }
+
+  /**
+   * Returns the most by which a time of a complete history can differ from the true start or end of
+   * its transaction, or 0 if no stream lacks samples on the timeline for long.
+   */
+  default long getMaxTimeUncertaintyMicros() {
+    return 0;
+  }
+
   /** Returns whether its stream recorded {@code sample}, alone or in a handover. */
   default boolean containsClockSample(ClockSample sample) {
     return false;

@@ -41,7 +41,7 @@ public record CheckReport(
         historyPath,
         CheckOutcome.decideOutcome(result, runLog),
         runLog,
-        SkewBound.summarizeMeasurements(history.getClockMeasurements()).orElse(null),
+        SkewBound.summarizeMeasurements(history).orElse(null),
         Set.of());
   }
 

@@ -1,19 +1,29 @@
 package io.isoproof.report;
 
 import io.isoproof.history.ClockMeasurement;
-import java.util.List;
+import io.isoproof.history.HistorySource;
 import java.util.Locale;
 import java.util.Optional;
 
-/** The widths of the measured intervals between a process's clock and a recorder's. */
+/**
+ * The widths of the measured intervals between a process's clock and a recorder's.
+ *
+ * @param maxMicros includes the uncertainty of transactions whose process lacked samples
+ */
 public record SkewBound(long medianMicros, long maxMicros) {
   /** Returns empty if there is no measurement. */
-  static Optional<SkewBound> summarizeMeasurements(List<ClockMeasurement> measurements) {
+  static Optional<SkewBound> summarizeMeasurements(HistorySource history) {
     long[] bounds =
-        measurements.stream().mapToLong(ClockMeasurement::boundMicros).sorted().toArray();
+        history.getClockMeasurements().stream()
+            .mapToLong(ClockMeasurement::boundMicros)
+            .sorted()
+            .toArray();
     return bounds.length == 0
         ? Optional.empty()
-        : Optional.of(new SkewBound(bounds[bounds.length / 2], bounds[bounds.length - 1]));
+        : Optional.of(
+            new SkewBound(
+                bounds[bounds.length / 2],
+                Math.max(bounds[bounds.length - 1], history.getMaxTimeUncertaintyMicros())));
   }
 
   String formatSummary() {

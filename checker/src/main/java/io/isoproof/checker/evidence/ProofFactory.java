@@ -7,6 +7,7 @@ import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleCandidate;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.SupplementaryTimeline;
 import io.isoproof.proof.Claim;
 import io.isoproof.proof.CommitWitness;
 import io.isoproof.proof.InvalidProofException;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds and verifies proofs in parallel. The pipeline's thread owns an instance. */
 public final class ProofFactory {
@@ -34,8 +36,15 @@ public final class ProofFactory {
   /** Shared, so that proofs that quote one long read hold one copy of it. */
   private ProofAssembler assembler;
 
+  /**
+   * Creates a factory.
+   *
+   * @param supplement the source of the times in {@code timeline}, or null if that is {@code
+   *     history}
+   */
   public ProofFactory(
       HistorySource history,
+      @Nullable SupplementaryTimeline supplement,
       Inference inference,
       DependencyGraph graph,
       Timeline timeline,
@@ -43,7 +52,7 @@ public final class ProofFactory {
       int segmentLength) {
     this.segmentLength = segmentLength;
     this.graph = graph;
-    this.history = new TransactionCache(history, inference);
+    this.history = new TransactionCache(history, inference, supplement);
     this.inference = inference;
     this.timeline = timeline;
     this.pool = pool;

@@ -6,6 +6,7 @@ import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SupplementaryTimeline;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view of a history that remembers the transactions that proofs need, because fetching one
@@ -28,10 +30,13 @@ import java.util.stream.LongStream;
 final class TransactionCache implements HistorySource {
   private final HistorySource history;
   private final Inference inference;
+  private final @Nullable SupplementaryTimeline supplement;
   private final Queue<TransactionBlock> idleBuffers = new ConcurrentLinkedQueue<>();
   private final Map<Long, LoadedTransaction> transactions = new ConcurrentHashMap<>();
 
-  TransactionCache(HistorySource history, Inference inference) {
+  TransactionCache(
+      HistorySource history, Inference inference, @Nullable SupplementaryTimeline supplement) {
+    this.supplement = supplement;
     this.inference = inference;
     this.history = history;
   }
@@ -124,7 +129,9 @@ final class TransactionCache implements HistorySource {
 
   @Override
   public Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank) {
-    return history.findClockEvidence(earlierRank, laterRank);
+    return supplement == null
+        ? history.findClockEvidence(earlierRank, laterRank)
+        : supplement.findClockEvidence(earlierRank, laterRank);
   }
 
   @Override

@@ -1,10 +1,12 @@
 package io.isoproof.checker.graph;
 
+import io.isoproof.checker.storage.PackedColumn;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -60,6 +62,28 @@ public final class Timeline {
     writeBlock(block, baseRank, builder, true);
   }
 
+  /**
+   * Fills a page with rows that have no times, which {@link #replaceBlock} can then replace. The
+   * rows of a page that is never filled have no times either.
+   */
+  public void addUntimedPage(int pageIndex, TimePageBuilder builder) {
+    PageSlot slot = slots.get(pageIndex);
+    slot.rowCount =
+        (int)
+            Math.min(
+                graph.getPageSize(), transactionCount - (long) pageIndex * graph.getPageSize());
+    Intervals intervals = reserveRows(slot, slot.rowCount);
+    Arrays.fill(intervals.starts, Timing.NO_START);
+    Arrays.fill(intervals.ends, TimePageBuilder.NOT_OK);
+    packPage(slot, intervals, builder);
+  }
+
+  /** Frees the memory of all pages. The timeline must not be used afterwards. */
+  public void releasePages(TimePageBuilder builder) {
+    slots.forEach(slot -> builder.releasePage(slot.page));
+    slots.clear();
+  }
+
   /** Makes all added blocks visible to queries. */
   public void publish(TimePageBuilder builder) {
     suffixMinEnds = new long[slots.size()];
@@ -110,26 +134,29 @@ public final class Timeline {
 
   /** Returns the earliest start of a vertex. An auxiliary vertex follows nothing. */
   public long getStart(long vertex) {
-    return vertex < transactionCount
-        ? slots.get(graph.getPageIndex(vertex)).page.starts().get(graph.getRow(vertex))
-        : Timing.NO_START;
+    return getValue(
+        getPage(graph.getPageIndex(vertex)).starts(), graph.getRow(vertex), Timing.NO_START);
   }
 
   /** Returns the latest end of a transaction whose outcome is ok. */
   public long getEnd(long rank) {
-    return getPage(graph.getPageIndex(rank)).ends().get(graph.getRow(rank));
+    return getValue(getPage(graph.getPageIndex(rank)).ends(), graph.getRow(rank), Timing.NO_END);
   }
 
   /** Returns bits for the rows from {@code rank} to the end of its group, set for outcome ok. */
   public long getOkMask(long rank) {
     int row = graph.getRow(rank);
-    return getPage(graph.getPageIndex(rank)).okMasks().get(row / TimePage.GROUP_SIZE)
+    return getValue(getPage(graph.getPageIndex(rank)).okMasks(), row / TimePage.GROUP_SIZE, 0)
         >>> (row % TimePage.GROUP_SIZE);
   }
 
   /** Returns false if the check needs no real-time order, so that no block is added. */
   public boolean isUsed() {
     return transactionCount > 0;
+  }
+
+  private static long getValue(PackedColumn column, int index, long defaultValue) {
+    return index < column.size() ? column.get(index) : defaultValue;
   }
 
   private void writeBlock(

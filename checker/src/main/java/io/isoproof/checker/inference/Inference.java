@@ -25,6 +25,7 @@ import io.isoproof.checker.storage.HeapLimiter;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
+import io.isoproof.history.SupplementaryTimeline;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.history.digest.ReleasedDigests;
@@ -32,6 +33,7 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.OrderScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -255,6 +257,39 @@ public final class Inference {
     buildPages(graph.listChangedPages(0, graph.getPageCount()));
     timeline.publish(workers.get(0).timePageBuilder);
     heapLimiter.enforceLimit();
+  }
+
+  /**
+   * Loads the times of {@code supplement}, for a finished and published history, and frees them
+   * after {@code action}. It receives the indexes of the pages that have times too.
+   */
+  public void visitTimeline(SupplementaryTimeline supplement, BiConsumer<Timeline, BitSet> action) {
+    Timeline loaded = new Timeline(graph);
+    loaded.growTo(getAnalyzedCount());
+    BitSet pageIndexes = new BitSet();
+    List<WorkerPool.Task> blockTasks = new ArrayList<>();
+    for (int blockIndex : supplement.getBlockIndexes().stream().toArray()) {
+      long baseRank = history.getBlockBase(blockIndex);
+      long endRank = history.getBlockBase(blockIndex + 1);
+      if (baseRank < endRank) {
+        pageIndexes.set(graph.getPageIndex(baseRank), graph.getPageIndex(endRank - 1) + 1);
+        blockTasks.add(
+            workerIndex -> {
+              InferenceWorker worker = workers.get(workerIndex);
+              supplement.readTimes(blockIndex, worker.block);
+              loaded.replaceBlock(worker.block, baseRank, worker.timePageBuilder);
+            });
+      }
+    }
+    pool.runTasks(
+        pageIndexes.stream()
+            .<WorkerPool.Task>mapToObj(
+                page -> worker -> loaded.addUntimedPage(page, workers.get(worker).timePageBuilder))
+            .toList());
+    pool.runTasks(blockTasks);
+    loaded.publish(workers.get(0).timePageBuilder);
+    action.accept(loaded, pageIndexes);
+    loaded.releasePages(workers.get(0).timePageBuilder);
   }
 
   /** Returns the lowest rank in the final sweep, which must have begun. */

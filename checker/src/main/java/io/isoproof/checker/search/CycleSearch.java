@@ -5,9 +5,9 @@ import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.parallel.WorkerLocal;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.proof.AnomalyType;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -49,7 +49,10 @@ public final class CycleSearch {
   private final WorkerLocal<DepthFirstSearch> searches;
   private final GroupSearch groupSearch;
   private final IndeterminateReach reach;
-  private final List<PageResult> results = new ArrayList<>();
+  private final IntPredicate pageFilter;
+
+  /** The result of each page that passes {@code pageFilter}. */
+  private final Int2ObjectOpenHashMap<PageResult> results = new Int2ObjectOpenHashMap<>();
 
   /** The pages that are cyclic or undecided for some type. */
   private final BitSet candidatePages = new BitSet();
@@ -66,6 +69,17 @@ public final class CycleSearch {
       WorkerPool pool,
       Set<AnomalyType> types,
       long visitsPerPage) {
+    this(graph, timeline, pool, types, visitsPerPage, _ -> true);
+  }
+
+  private CycleSearch(
+      DependencyGraph graph,
+      Timeline timeline,
+      WorkerPool pool,
+      Set<AnomalyType> types,
+      long visitsPerPage,
+      IntPredicate pageFilter) {
+    this.pageFilter = pageFilter;
     this.graph = graph;
     this.timeline = timeline;
     this.pool = pool;
@@ -83,6 +97,28 @@ public final class CycleSearch {
     groupSearch = new GroupSearch(graph, timeline, pool, searches);
   }
 
+  /**
+   * Creates a search for some of this one's {@code types} on {@code otherTimeline}, which has times
+   * only in {@code timedPages}. It skips the pages whose own search has ruled out those types
+   * without reaching a timed page, because their cycles can have none of its real-time edges.
+   */
+  public CycleSearch createSearchOn(
+      Timeline otherTimeline, BitSet timedPages, Set<AnomalyType> types) {
+    List<AnomalyType> otherTypes = types.stream().map(CycleTypes::getSearchedType).toList();
+    return new CycleSearch(
+        graph,
+        otherTimeline,
+        pool,
+        types,
+        visitsPerPage,
+        page -> {
+          PageResult result = results.get(page);
+          return result.dependsOn(timedPages)
+              || otherTypes.stream()
+                  .anyMatch(type -> result.isCyclic(type) || result.isUndecided(type));
+        });
+  }
+
   /** Searches the pages that are new or that a change affects. */
   public void updatePages() {
     updatePages(_ -> false);
@@ -90,7 +126,7 @@ public final class CycleSearch {
 
   /** Returns whether more certain commits could reveal a G0 cycle among the present edges. */
   public boolean mayHaveWriteCycles() {
-    return IntStream.range(0, results.size()).anyMatch(this::mayHaveWriteCycles);
+    return results.keySet().intStream().anyMatch(this::mayHaveWriteCycles);
   }
 
   /** Like {@link #updatePages()}, after more transactions have proved to be committed. */
@@ -109,9 +145,10 @@ public final class CycleSearch {
     PageVersions versions = new PageVersions(graph, timeline, reach);
     List<Integer> pageIndexes =
         IntStream.range(0, graph.getPageCount())
+            .filter(pageFilter)
             .filter(
                 page ->
-                    page >= results.size()
+                    !results.containsKey(page)
                         || isOutdated.test(page)
                         || results.get(page).isStale(versions, timeline))
             .boxed()
@@ -126,11 +163,7 @@ public final class CycleSearch {
     for (int index = 0; index < updated.size(); index++) {
       candidatePages.set(pageIndexes.get(index), !updated.get(index).isAcyclicForAllTypes());
       undecidedPages.set(pageIndexes.get(index), updated.get(index).hasUndecidedType());
-      if (pageIndexes.get(index) < results.size()) {
-        results.set(pageIndexes.get(index), updated.get(index));
-      } else {
-        results.add(updated.get(index));
-      }
+      results.put((int) pageIndexes.get(index), updated.get(index));
     }
     groupSearch.updateVersions(versions);
     settleUndecidedPages();

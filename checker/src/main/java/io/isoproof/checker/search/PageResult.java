@@ -4,6 +4,7 @@ import io.isoproof.checker.graph.Timeline;
 import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -78,6 +79,10 @@ final class PageResult {
 
   boolean hasUndecidedType() {
     return !undecidedTypes.isEmpty();
+  }
+
+  boolean dependsOn(BitSet pageIndexes) {
+    return footprint.intersects(pageIndexes);
   }
 
   boolean isStale(PageVersions versions, Timeline timeline) {

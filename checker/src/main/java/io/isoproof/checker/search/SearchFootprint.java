@@ -1,6 +1,7 @@
 package io.isoproof.checker.search;
 
 import io.isoproof.checker.graph.Timeline;
+import java.util.BitSet;
 
 /**
  * The pages on which the results of some searches depend. It is immutable once the searching worker
@@ -40,6 +41,12 @@ final class SearchFootprint {
     }
     return sumVersions(versions) != versionSum
         || (timeline.isUsed() && maxPage >= fullTimePageCount);
+  }
+
+  /** Returns whether the searches depend on one of {@code pageIndexes}. */
+  boolean intersects(BitSet pageIndexes) {
+    int page = pageIndexes.nextSetBit(Math.min(minPage, minExcludedPage));
+    return page >= 0 && page <= maxPage;
   }
 
   private void includePage(int pageIndex) {

@@ -8,8 +8,10 @@ import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SupplementaryTimeline;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.time.Timeline;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A history whose blocks are segments. Invocations without a completion form one last block of
@@ -150,6 +153,46 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
 
   @Override
   public Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank) {
+    return findEvidenceOn(null, earlierRank, laterRank);
+  }
+
+  @Override
+  public List<SupplementaryTimeline> listSupplementaryTimelines() {
+    return !complete
+        ? List.of()
+        : blocks.getCoverage().selectBlocksByClock().entrySet().stream()
+            .map(
+                entry ->
+                    createSupplement(Timeline.createForClock(entry.getKey()), entry.getValue()))
+            .toList();
+  }
+
+  @Override
+  public long getMaxTimeUncertaintyMicros() {
+    return complete ? blocks.getCoverage().getMaxUncertaintyMicros() : 0;
+  }
+
+  private SupplementaryTimeline createSupplement(Timeline timeline, BitSet blockIndexes) {
+    return new SupplementaryTimeline() {
+      @Override
+      public BitSet getBlockIndexes() {
+        return blockIndexes;
+      }
+
+      @Override
+      public void readTimes(int blockIndex, TransactionBlock target) {
+        blocks.readTimes(blockIndex, target, timeline);
+      }
+
+      @Override
+      public Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank) {
+        return findEvidenceOn(timeline, earlierRank, laterRank);
+      }
+    };
+  }
+
+  private Optional<ClockEvidence> findEvidenceOn(
+      @Nullable Timeline supplement, long earlierRank, long laterRank) {
     int earlierBlock = findBlockIndex(earlierRank);
     int laterBlock = findBlockIndex(laterRank);
     if (!isStored(earlierBlock) || !isStored(laterBlock)) {
@@ -157,7 +200,7 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
     }
     Timing earlier = blocks.readStamps(earlierBlock, earlierRank);
     Timing later = blocks.readStamps(laterBlock, laterRank);
-    return blocks.findClockEvidence(earlierBlock, earlier, laterBlock, later);
+    return blocks.findClockEvidence(earlierBlock, earlier, laterBlock, later, supplement);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Request;
+import io.isoproof.history.segment.ClockSamples;
 import io.isoproof.history.segment.RowDecoder;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentRows;
@@ -27,10 +28,13 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +59,13 @@ final class BlockSequence {
 
   private final ProvisionalBlocks provisionalBlocks = new ProvisionalBlocks();
   private final Set<Integer> retimedBlocks = new TreeSet<>();
+
+  private final SampleExtents extents = new SampleExtents();
+
+  /** The blocks that were read with their present times, none of which was uncertain. */
+  private final Set<Integer> coveredBlocks = ConcurrentHashMap.newKeySet();
+
+  private @Nullable TimelineCoverage coverage;
 
   private volatile boolean complete;
 
@@ -83,13 +94,17 @@ final class BlockSequence {
   }
 
   void addBlocks(List<StoredBlock> added) {
+    int blockIndex = blocks.size();
     blocks.addAll(added);
     for (StoredBlock block : added) {
-      timelineBuilder.addSegment(
-          block.getSummary(),
-          block.getSummary().lastSamples().isEmpty()
-              ? _ -> List.of()
-              : block.readSection(Segment::readClockSamples)::getSamples);
+      if (block.getSummary().lastSamples().isEmpty()) {
+        timelineBuilder.addSegment(block.getSummary(), _ -> List.of());
+      } else {
+        ClockSamples samples = block.readSection(Segment::readClockSamples);
+        timelineBuilder.addSegment(block.getSummary(), samples::getSamples);
+        extents.addBlock(blockIndex, block.getSummary(), samples);
+      }
+      blockIndex++;
     }
   }
 
@@ -140,9 +155,49 @@ final class BlockSequence {
   }
 
   void readBlock(int blockIndex, TransactionBlock target, Columns columns) {
+    decodeStamps(
+        blockIndex, target, columns, rowStreams -> convertStamps(blockIndex, target, rowStreams));
+  }
+
+  /** Reads the times of a complete history's block on {@code timeline}. */
+  void readTimes(int blockIndex, TransactionBlock target, Timeline timeline) {
+    decodeStamps(
+        blockIndex,
+        target,
+        Columns.TIMES,
+        rowStreams -> openWindow(blockIndex, timeline).convertStamps(target, rowStreams));
+  }
+
+  /** Returns how well the timeline bounds the rows. The history must be complete. */
+  synchronized TimelineCoverage getCoverage() {
+    if (coverage == null) {
+      Timeline timeline = Objects.requireNonNullElse(latestTimeline, Timeline.EMPTY);
+      TimelineCoverage computed = new TimelineCoverage(blocks, timeline, extents);
+      IntStream.range(0, timeline.getSpanCount() == 0 ? 0 : blocks.size())
+          .filter(index -> !coveredBlocks.contains(index))
+          .boxed()
+          .toList()
+          .parallelStream()
+          .forEach(
+              index -> {
+                TransactionBlock stamps = new TransactionBlock();
+                decodeStamps(
+                    index,
+                    stamps,
+                    Columns.TIMES,
+                    rowStreams -> computed.addBlock(index, stamps, rowStreams));
+              });
+      coverage = computed;
+    }
+    return coverage;
+  }
+
+  /** Decodes a block, and passes its rows' stream indexes to {@code stampConsumer}. */
+  private void decodeStamps(
+      int blockIndex, TransactionBlock target, Columns columns, Consumer<int[]> stampConsumer) {
     RowDecoder decoder = Objects.requireNonNullElseGet(idleDecoders.poll(), RowDecoder::new);
     StoredBlock block = blocks.get(blockIndex);
-    int[] rowStreams =
+    stampConsumer.accept(
         block.readRows(
             segment -> {
               if (columns == Columns.TIMES) {
@@ -154,21 +209,27 @@ final class BlockSequence {
                 WallTimes.decodeWallTimes(segment, target);
               }
               return decoder.getRowStreams();
-            });
-    Publication publication = publications.get(blockIndex);
-    if (publication.timeline() != null) {
-      SampleWindow window = openWindow(blockIndex);
-      window.convertStamps(target, rowStreams);
-      if (!complete) {
-        publication.maxTime().set(findMaxTime(target));
-      }
-      if (!window.getExhaustedStreams().isEmpty()) {
-        provisionalBlocks.addProvisionalBlock(
-            blockIndex, window.getExhaustedStreams(), publication.settledCount());
-      }
-    }
+            }));
     idleDecoders.add(decoder);
     appendLostRows(target, block.getSummary().rowCount());
+  }
+
+  private void convertStamps(int blockIndex, TransactionBlock target, int[] rowStreams) {
+    Publication publication = publications.get(blockIndex);
+    if (publication.timeline() == null) {
+      return;
+    }
+    SampleWindow window = openWindow(blockIndex, publication.timeline());
+    if (window.convertStamps(target, rowStreams) <= TimelineCoverage.MIN_UNCERTAINTY_MICROS) {
+      coveredBlocks.add(blockIndex);
+    }
+    if (!complete) {
+      publication.maxTime().set(findMaxTime(target));
+    }
+    if (!window.getExhaustedStreams().isEmpty()) {
+      provisionalBlocks.addProvisionalBlock(
+          blockIndex, window.getExhaustedStreams(), publication.settledCount());
+    }
   }
 
   void readOperations(int blockIndex, TransactionBlock target) {
@@ -249,19 +310,27 @@ final class BlockSequence {
     };
   }
 
-  /** Returns the evidence that a row of one block ended before a row of another began. */
+  /**
+   * Returns the evidence that a row of one block ended before a row of another began.
+   *
+   * @param supplement the timeline to use, or null for the history's own
+   */
   Optional<ClockEvidence> findClockEvidence(
-      int earlierBlock, Timing earlier, int laterBlock, Timing later) {
-    Timeline timeline = latestTimeline;
+      int earlierBlock,
+      Timing earlier,
+      int laterBlock,
+      Timing later,
+      @Nullable Timeline supplement) {
+    Timeline timeline = supplement == null ? latestTimeline : supplement;
     if (timeline == null) {
       return earlier.endStamp() < later.startStamp()
           ? Optional.of(new ClockEvidence.LineOrder())
           : Optional.empty();
     }
     Optional<ClockSample> after =
-        createMapper(earlierBlock, earlier).findSampleAfter(earlier.endStamp());
+        createMapper(earlierBlock, earlier, supplement).findSampleAfter(earlier.endStamp());
     Optional<ClockSample> before =
-        createMapper(laterBlock, later).findSampleBefore(later.startStamp());
+        createMapper(laterBlock, later, supplement).findSampleBefore(later.startStamp());
     return after.isPresent()
             && before.isPresent()
             && timeline.getTime(after.get()) < timeline.getTime(before.get())
@@ -327,6 +396,7 @@ final class BlockSequence {
   private void retimeBlock(int index) {
     publications.set(index, createPublication(publications.get(index).endRank(), latestTimeline));
     retimedBlocks.add(index);
+    coveredBlocks.remove(index);
   }
 
   private Publication createPublication(long endRank, @Nullable Timeline timeline) {
@@ -348,15 +418,15 @@ final class BlockSequence {
     publications.addAll(added);
   }
 
-  private StampMapper createMapper(int blockIndex, Timing timing) {
-    return openWindow(blockIndex)
+  private StampMapper createMapper(int blockIndex, Timing timing, @Nullable Timeline supplement) {
+    Timeline timeline = supplement == null ? publications.get(blockIndex).timeline() : supplement;
+    return openWindow(blockIndex, requireNonNull(timeline))
         .createMapper(timing.stream(), timing.startStamp(), timing.endStamp());
   }
 
-  private SampleWindow openWindow(int blockIndex) {
-    Publication publication = publications.get(blockIndex);
+  private SampleWindow openWindow(int blockIndex, Timeline timeline) {
     return new SampleWindow(
-        blocks, publication.knownBlockCount(), requireNonNull(publication.timeline()), blockIndex);
+        blocks, publications.get(blockIndex).knownBlockCount(), timeline, blockIndex);
   }
 
   private static void appendLostRows(TransactionBlock target, int rowCount) {

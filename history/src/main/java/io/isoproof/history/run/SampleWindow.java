@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Finds the samples on the timeline that surround the rows of one block. They can be in earlier and
@@ -41,28 +42,62 @@ final class SampleWindow {
     this.blockIndex = blockIndex;
   }
 
-  /** Replaces the stamps in {@code block} by times. {@code rowStreams} has stream indexes. */
-  void convertStamps(TransactionBlock block, int[] rowStreams) {
-    List<StreamRange> ranges = blocks.get(blockIndex).getSummary().ranges();
+  /** The mappers for the rows of the block, which are created on demand. */
+  final class StreamMappers {
+    private final List<StreamRange> ranges = blocks.get(blockIndex).getSummary().ranges();
+    private final long[] minStarts = new long[ranges.size()];
+    private final long[] maxEnds = new long[ranges.size()];
+    private final StampMapper[] mappers = new StampMapper[ranges.size()];
+
+    private StreamMappers(TransactionBlock block, int[] rowStreams) {
+      long[] starts = block.getEarliestStarts();
+      long[] ends = block.getLatestEnds();
+      Arrays.fill(minStarts, Long.MAX_VALUE);
+      Arrays.fill(maxEnds, Long.MIN_VALUE);
+      for (int row = 0; row < block.getRowCount(); row++) {
+        minStarts[rowStreams[row]] = Math.min(minStarts[rowStreams[row]], starts[row]);
+        maxEnds[rowStreams[row]] = Math.max(maxEnds[rowStreams[row]], ends[row]);
+      }
+    }
+
+    StampMapper getMapper(int streamIndex) {
+      if (mappers[streamIndex] == null) {
+        mappers[streamIndex] =
+            createMapper(
+                ranges.get(streamIndex).stream(), minStarts[streamIndex], maxEnds[streamIndex]);
+      }
+      return mappers[streamIndex];
+    }
+
+    private double measureMaxUncertainty() {
+      return IntStream.range(0, mappers.length)
+          .filter(index -> mappers[index] != null)
+          .mapToDouble(
+              index -> mappers[index].measureMaxUncertainty(minStarts[index], maxEnds[index]))
+          .max()
+          .orElse(0);
+    }
+  }
+
+  /** Returns the mappers for the stamps in {@code block}. {@code rowStreams} has stream indexes. */
+  StreamMappers createMappers(TransactionBlock block, int[] rowStreams) {
+    return new StreamMappers(block, rowStreams);
+  }
+
+  /**
+   * Replaces the stamps in {@code block} by times, and returns an upper bound of their {@linkplain
+   * TimelineCoverage uncertainties}.
+   */
+  double convertStamps(TransactionBlock block, int[] rowStreams) {
+    StreamMappers mappers = createMappers(block, rowStreams);
     long[] starts = block.getEarliestStarts();
     long[] ends = block.getLatestEnds();
-    long[] minStarts = new long[ranges.size()];
-    long[] maxEnds = new long[ranges.size()];
-    Arrays.fill(minStarts, Long.MAX_VALUE);
-    Arrays.fill(maxEnds, Long.MIN_VALUE);
     for (int row = 0; row < block.getRowCount(); row++) {
-      minStarts[rowStreams[row]] = Math.min(minStarts[rowStreams[row]], starts[row]);
-      maxEnds[rowStreams[row]] = Math.max(maxEnds[rowStreams[row]], ends[row]);
+      StampMapper mapper = mappers.getMapper(rowStreams[row]);
+      starts[row] = mapper.getEarliestStart(starts[row]);
+      ends[row] = mapper.getLatestEnd(ends[row]);
     }
-    StampMapper[] mappers = new StampMapper[ranges.size()];
-    for (int row = 0; row < block.getRowCount(); row++) {
-      int index = rowStreams[row];
-      if (mappers[index] == null) {
-        mappers[index] = createMapper(ranges.get(index).stream(), minStarts[index], maxEnds[index]);
-      }
-      starts[row] = mappers[index].getEarliestStart(starts[row]);
-      ends[row] = mappers[index].getLatestEnd(ends[row]);
-    }
+    return mappers.measureMaxUncertainty();
   }
 
   /** Returns the streams that had a row which no sample in the window follows. */

@@ -11,6 +11,8 @@ import io.isoproof.history.time.Timeline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ final class StoredBlock {
   private volatile @Nullable Segment rowSource;
 
   /** Three neighboring blocks need the same samples at about the same time. */
-  private WeakReference<@Nullable BlockSamples> recentSamples = new WeakReference<>(null);
+  private final List<WeakReference<BlockSamples>> recentSamples = new ArrayList<>(1);
 
   StoredBlock(Segment original, BiFunction<Segment, HistoryFormatException, Segment> repair) {
     this.original = original;
@@ -54,11 +56,15 @@ final class StoredBlock {
   }
 
   synchronized BlockSamples readSamples(Timeline timeline) {
-    BlockSamples samples = recentSamples.get();
-    if (samples == null || !samples.timeline().hasSameSpans(timeline)) {
-      samples = readSection(segment -> BlockSamples.readFrom(segment, timeline));
-      recentSamples = new WeakReference<>(samples);
+    recentSamples.removeIf(reference -> reference.refersTo(null));
+    for (WeakReference<BlockSamples> reference : recentSamples.reversed()) {
+      BlockSamples samples = reference.get();
+      if (samples != null && samples.timeline().hasSameSpans(timeline)) {
+        return samples;
+      }
     }
+    BlockSamples samples = readSection(segment -> BlockSamples.readFrom(segment, timeline));
+    recentSamples.add(new WeakReference<>(samples));
     return samples;
   }
 

@@ -49,6 +49,17 @@ public final class ClockSamples {
     return streamOffsets[ranges.size()];
   }
 
+  /** Returns the least reading of each clock, in the order of the summary's last samples. */
+  public long[] computeMinReadings() {
+    long[] minReadings = new long[clocks.size()];
+    Arrays.fill(minReadings, Long.MAX_VALUE);
+    for (int index = 0; index < readings.length; index++) {
+      int clock = (int) clockIndexes[index];
+      minReadings[clock] = Math.min(minReadings[clock], readings[index]);
+    }
+    return minReadings;
+  }
+
   /** Returns the sample at {@code index}, searching for its stream. */
   public ClockSample findSample(int index) {
     int streamIndex = 0;

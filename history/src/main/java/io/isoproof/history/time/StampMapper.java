@@ -57,6 +57,35 @@ public final class StampMapper {
     return times[endPosition + 1];
   }
 
+  /** Returns how long before {@code startStamp} the reading of its time may have been taken. */
+  public double measureStartUncertainty(long startStamp) {
+    long _ = getEarliestStart(startStamp);
+    return (double) startStamp - (double) sendStamps[startPosition];
+  }
+
+  /** Returns how long after {@code endStamp} the reading of its time may have been taken. */
+  public double measureEndUncertainty(long endStamp) {
+    long _ = getLatestEnd(endStamp);
+    return (double) receiveStamps[endPosition + 1] - (double) endStamp;
+  }
+
+  /**
+   * Returns an upper bound of both uncertainties for the stamps from {@code minStamp} to {@code
+   * maxStamp}.
+   */
+  public double measureMaxUncertainty(long minStamp, long maxStamp) {
+    double maxUncertainty = 0;
+    for (int position = 0; position < times.length - 1; position++) {
+      if (sendStamps[position] <= maxStamp && minStamp <= receiveStamps[position + 1]) {
+        maxUncertainty =
+            Math.max(
+                maxUncertainty,
+                (double) receiveStamps[position + 1] - (double) sendStamps[position]);
+      }
+    }
+    return maxUncertainty;
+  }
+
   /** Returns the sample that gives {@link #getEarliestStart}. */
   public Optional<ClockSample> findSampleBefore(long startStamp) {
     return getEarliestStart(startStamp) == Timing.NO_START

@@ -49,6 +49,14 @@ public final class Timeline {
     spansByClock = spans.stream().collect(Collectors.groupingBy(Span::clock));
   }
 
+  /** Returns the timeline whose times are the readings of {@code clock}. */
+  public static Timeline createForClock(ClockId clock) {
+    return new Timeline(
+        List.of(
+            new Span(
+                clock, -TimelineBuilder.MAX_MAGNITUDE, TimelineBuilder.MAX_MAGNITUDE, 0, null)));
+  }
+
   public int getSpanCount() {
     return spans.size();
   }

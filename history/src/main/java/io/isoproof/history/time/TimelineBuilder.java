@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimelineBuilder {
   /** Readings and offsets beyond this magnitude are ignored, so that no time overflows. */
-  private static final long MAX_MAGNITUDE = 1L << 60;
+  static final long MAX_MAGNITUDE = 1L << 60;
 
   /** A clock continues past an event if it has a reading this much later. */
   private static final long MIN_CONTINUATION_MICROS = 1_000_000;
