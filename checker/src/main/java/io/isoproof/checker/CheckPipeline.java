@@ -154,6 +154,8 @@ final class CheckPipeline implements AutoCloseable {
     hasLinkedCommittedWriters = true;
     List<Finding> conflicts = inference.linkCommittedWriters();
     inference.publishGraph();
+    // The search of a supplementary timeline selects its pages by the results of this one.
+    search.updatePages();
     cycleSearch.updateWriteCycles();
     return conflicts;
   }

@@ -79,18 +79,29 @@ final class PartitionedRun {
 
   /** Records an append to a new key and, {@code stalenessMillis} later, a read that lacks it. */
   void recordStaleRead(int stream, long stalenessMillis, String... recordersByStream) {
-    long key = nextKey++;
-    Request request = new Request();
-    request.reset(SweepKind.NONE);
-    request.addAppend(key, 1);
-    recordTransaction(stream, request);
+    long key = recordAppend(stream);
     for (int length = 0; length < 2; length++) {
       sampleClocks(stalenessMillis, recordersByStream);
-      request.reset(SweepKind.NONE);
-      request.addRead(key);
-      request.setResult(0, new long[] {1}, 0, length);
-      recordTransaction(stream, request);
+      recordRead(stream, key, length);
     }
+  }
+
+  /** Records an append to a new key, and returns that key. */
+  long recordAppend(int stream) {
+    Request request = new Request();
+    request.reset(SweepKind.NONE);
+    request.addAppend(nextKey, 1);
+    recordTransaction(stream, request);
+    return nextKey++;
+  }
+
+  /** Records a read of {@code key} that returns {@code length} elements, which is 0 or 1. */
+  void recordRead(int stream, long key, int length) {
+    Request request = new Request();
+    request.reset(SweepKind.NONE);
+    request.addRead(key);
+    request.setResult(0, new long[] {1}, 0, length);
+    recordTransaction(stream, request);
   }
 
   /** Adds what {@code stream} has recorded since its last delivery to the history. */

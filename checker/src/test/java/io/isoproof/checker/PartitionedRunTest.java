@@ -5,6 +5,9 @@ import static io.isoproof.checker.Histories.MINIMAL_TUNING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.IntStream;
+import java.util.Random;
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.run.StreamedHistory;
@@ -175,6 +178,111 @@ class PartitionedRunTest {
     run.finishRun();
 
     confirmFirstProof(Checker.check(history, ALL_MODELS));
+  }
+
+  @Test
+  void provesAStaleReadOfEachPairOfProcessesThatShareOneRecorder(@TempDir Path directory) {
+    String[] partitioned = {"01", "12", "02"};
+    for (int writer = 0; writer < partitioned.length; writer++) {
+      history.close();
+      createRun(directory);
+      run.sampleClocks(2_000, "012", "012", "012");
+      run.sampleClocks(1_000, partitioned);
+      long key = run.recordAppend(writer);
+      for (int length = 0; length < 2; length++) {
+        run.sampleClocks(50, partitioned);
+        run.recordRead((writer + 1) % partitioned.length, key, length);
+      }
+      run.sampleClocks(5_000, partitioned);
+      run.finishRun();
+
+      confirmFirstProof(Checker.check(history, ALL_MODELS));
+    }
+  }
+
+  @Test
+  void uncertaintyCoversTheTimeInWhichTwoProcessesShareNoRecorder() {
+    run.sampleClocks(2_000, "012", "012");
+    run.sampleClocks(500, "0", "12");
+    long key = run.recordAppend(0);
+    for (int length = 0; length < 2; length++) {
+      run.sampleClocks(2_000, "0", "12");
+      run.recordRead(1, key, length);
+    }
+    run.sampleClocks(500, "0", "12");
+    run.sampleClocks(5_000, "012", "012");
+    run.finishRun();
+
+    assertThat(Checker.check(history, ALL_MODELS).verdict()).isEqualTo(Verdict.VALID);
+    assertThat(history.getMaxTimeUncertaintyMicros()).isBetween(4_500_000L, 4_600_000L);
+  }
+
+  @Test
+  void runWithoutAPartitionNeedsNoSupplementaryTimeline() {
+    run.sampleClocks(0, "012", "012");
+    run.recordAppend(0);
+    run.sampleClocks(2_000, "012", "012");
+    run.recordAppend(1);
+    run.finishRun();
+
+    assertThat(history.listSupplementaryTimelines()).isEmpty();
+    assertThat(history.getMaxTimeUncertaintyMicros()).isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void decidesARunWithRandomPartitions(int seed) throws InterruptedException {
+    Random random = new Random(seed);
+    boolean hasStaleRead = seed % 4 != 0;
+    int stalePhase = random.nextInt(6);
+    List<String> choices = List.of("012", "01", "02", "12", "0", "1", "2");
+    String[] reachable = {"012", "012", "012", "012"};
+    try (LiveCheck check = new LiveCheck(history, ALL_MODELS, MINIMAL_TUNING)) {
+      run.sampleClocks(1_000, reachable);
+      for (int phase = 0; phase < 6; phase++) {
+        Arrays.setAll(reachable, _ -> choices.get(random.nextInt(choices.size())));
+        for (int step = 0; step < 8; step++) {
+          recordRandomStep(random, reachable, hasStaleRead && phase == stalePhase && step == 1);
+          var _ = check.analyzeNewBlocks();
+        }
+      }
+      run.finishRun();
+
+      for (CheckResult result : List.of(check.awaitResult(), Checker.check(history, ALL_MODELS))) {
+        if (hasStaleRead) {
+          confirmFirstProof(result);
+        } else {
+          assertThat(result.verdict()).isEqualTo(Verdict.VALID);
+        }
+      }
+    }
+  }
+
+  private static IntStream streamSeeds() {
+    return IntStream.range(0, 16);
+  }
+
+  /**
+   * Records an append and two reads by a stream that shares a recorder with the writer. Streams
+   * that reach one recorder mostly deliver their batches later.
+   */
+  private void recordRandomStep(Random random, String[] reachable, boolean isStale) {
+    int writer = random.nextInt(reachable.length);
+    int[] readers =
+        IntStream.range(0, reachable.length)
+            .filter(stream -> reachable[stream].matches(".*[" + reachable[writer] + "].*"))
+            .toArray();
+    int reader = readers[random.nextInt(readers.length)];
+    long key = run.recordAppend(writer);
+    run.sampleClocks(50, reachable);
+    run.recordRead(reader, key, isStale ? 0 : 1);
+    run.sampleClocks(400, reachable);
+    run.recordRead(random.nextInt(reachable.length), key, 1);
+    for (int stream = 0; stream < reachable.length; stream++) {
+      if (reachable[stream].length() > 1 || random.nextInt(8) == 0) {
+        run.deliverBatch(stream);
+      }
+    }
   }
 
   /** Three isolated streams, whose batches arrive last, have more weight than stream 0. */
