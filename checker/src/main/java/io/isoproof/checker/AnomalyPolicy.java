@@ -43,6 +43,13 @@ record AnomalyPolicy(
         forbidden, options.allModels() ? EnumSet.allOf(AnomalyType.class) : forbidden, byModel);
   }
 
+  /** Returns the types that {@code options} forbid, and would permit without their extra types. */
+  static Set<AnomalyType> listExtraTypes(CheckOptions options) {
+    Set<AnomalyType> types = listForbiddenTypes(options.models(), options);
+    types.removeAll(listForbiddenTypes(options.models(), options.withExtraAnomalyTypes(Set.of())));
+    return types;
+  }
+
   private static Set<AnomalyType> listForbiddenTypes(
       List<ConsistencyModel> models, CheckOptions options) {
     Set<AnomalyType> types = EnumSet.of(AnomalyType.LOST_WRITE);

@@ -8,12 +8,16 @@ import io.isoproof.proof.ViolatedModels;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The result of a check. Maps iterate in the declaration order of their keys.
  *
  * @param reason one sentence that explains {@code verdict}
  * @param models the models that decided {@code verdict}
+ * @param extraTypes the types that only {@link CheckOptions#extraAnomalyTypes} forbid, with those
+ *     that they include
  * @param proofs verified examples of each anomaly type that the options forbid, shortest first
  * @param permittedProofs with {@link CheckOptions#allModels}, examples of the types that only other
  *     models forbid
@@ -25,6 +29,7 @@ public record CheckResult(
     Verdict verdict,
     String reason,
     List<ConsistencyModel> models,
+    Set<AnomalyType> extraTypes,
     Map<AnomalyType, List<Proof>> proofs,
     Map<AnomalyType, List<Proof>> permittedProofs,
     ViolatedModels violatedModels,
@@ -32,11 +37,43 @@ public record CheckResult(
     List<Gap> gaps,
     CheckStatistics statistics) {
 
+  /** Creates the result of a check without extra types. */
+  public CheckResult(
+      Verdict verdict,
+      String reason,
+      List<ConsistencyModel> models,
+      Map<AnomalyType, List<Proof>> proofs,
+      Map<AnomalyType, List<Proof>> permittedProofs,
+      ViolatedModels violatedModels,
+      Map<ConsistencyModel, Verdict> modelVerdicts,
+      List<Gap> gaps,
+      CheckStatistics statistics) {
+    this(
+        verdict,
+        reason,
+        models,
+        Set.of(),
+        proofs,
+        permittedProofs,
+        violatedModels,
+        modelVerdicts,
+        gaps,
+        statistics);
+  }
+
   /** Returns this result with the verdict unknown, for a run that tested too little to pass. */
   public CheckResult withUnknownVerdict(String newReason) {
+    return withVerdicts(Verdict.UNKNOWN, newReason, withUnknownModels(_ -> true).modelVerdicts);
+  }
+
+  /**
+   * Returns this result with the verdict unknown for each valid model that passes {@code filter}.
+   */
+  public CheckResult withUnknownModels(Predicate<ConsistencyModel> filter) {
     Map<ConsistencyModel, Verdict> verdicts = new LinkedHashMap<>(modelVerdicts);
-    verdicts.replaceAll((_, old) -> old == Verdict.VALID ? Verdict.UNKNOWN : old);
-    return withVerdicts(Verdict.UNKNOWN, newReason, verdicts);
+    verdicts.replaceAll(
+        (model, old) -> old == Verdict.VALID && filter.test(model) ? Verdict.UNKNOWN : old);
+    return withVerdicts(verdict, reason, verdicts);
   }
 
   public CheckResult withReason(String newReason) {
@@ -49,6 +86,7 @@ public record CheckResult(
         newVerdict,
         newReason,
         models,
+        extraTypes,
         proofs,
         permittedProofs,
         violatedModels,

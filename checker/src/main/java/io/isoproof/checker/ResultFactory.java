@@ -70,6 +70,7 @@ final class ResultFactory {
         verdictFinder.apply(policy.forbiddenTypes()),
         reason,
         options.models(),
+        AnomalyPolicy.listExtraTypes(options),
         forbidden,
         permitted,
         ViolatedModels.of(

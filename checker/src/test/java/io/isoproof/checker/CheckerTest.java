@@ -98,6 +98,16 @@ class CheckerTest {
   }
 
   @Test
+  void resultListsTheTypesThatOnlyTheExtraTypesForbid() {
+    CheckOptions options =
+        CheckOptions.forModels(READ_COMMITTED)
+            .withExtraAnomalyTypes(Set.of(AnomalyType.G1A, AnomalyType.G0_REALTIME));
+
+    assertThat(Checker.check(parseHistory("ax1", "rx1"), options).extraTypes())
+        .containsExactly(AnomalyType.G0_PROCESS, AnomalyType.G0_REALTIME);
+  }
+
+  @Test
   void extraAnomalyTypeInvalidatesHistoryThatModelPermits() {
     CheckOptions options =
         CheckOptions.forModels(READ_COMMITTED)

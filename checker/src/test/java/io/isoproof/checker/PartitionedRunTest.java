@@ -5,9 +5,6 @@ import static io.isoproof.checker.Histories.MINIMAL_TUNING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.IntStream;
-import java.util.Random;
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.run.StreamedHistory;
@@ -20,12 +17,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Stale reads during a partition of the worker processes and the recorders, which later heals. */
 class PartitionedRunTest {

@@ -2,6 +2,8 @@ package io.isoproof.run.outcome;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.ClusterNames;
@@ -23,9 +25,12 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
    * Returns the first outcome that applies: unknown for gaps, invalid, unknown for a run that
    * tested too little, a stuck fault, unhealthy, valid. It depends on the arguments alone.
    *
-   * @param result a result that ignores the log
+   * @param checked a result that ignores the log
    */
-  public static CheckOutcome decideOutcome(CheckResult result, RunLog log) {
+  public static CheckOutcome decideOutcome(CheckResult checked, RunLog log) {
+    CheckResult result =
+        checked.withUnknownModels(
+            model -> findAnnouncedType(List.of(model), checked, log).isPresent());
     RunEvidence run =
         log.findRunStart()
             .map(start -> RunEvidence.collectEvidence(start.configuration(), log, result))
@@ -93,13 +98,21 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
     if (!result.proofs().isEmpty()) {
       return Optional.empty();
     }
-    return result.models().stream()
-        .flatMap(model -> model.getForbiddenAnomalies().stream())
-        .filter(type -> log.getAnnouncedAnomalyTypes().contains(type.toString()))
-        .findFirst()
+    return findAnnouncedType(result.models(), result, log)
         .map(
             "A live checker proved %s during the run, but this check has no proof of it."
                 ::formatted);
+  }
+
+  /** Returns an announced type that {@code models} or the extra types of {@code result} forbid. */
+  private static Optional<AnomalyType> findAnnouncedType(
+      List<ConsistencyModel> models, CheckResult result, RunLog log) {
+    List<String> announcedTypes = log.getAnnouncedAnomalyTypes();
+    return Stream.concat(
+            models.stream().flatMap(model -> model.getForbiddenAnomalies().stream()),
+            result.extraTypes().stream())
+        .filter(type -> announcedTypes.contains(type.toString()))
+        .findFirst();
   }
 
   private static Optional<String> findMissingSeal(RunLog log) {

@@ -41,6 +41,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -218,6 +219,42 @@ class CheckOutcomeTest {
             null);
 
     assertThat(CheckOutcome.decideOutcome(result, run.createLog()).kind()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"G_SINGLE_ITEM_REALTIME, UNKNOWN", "G0_REALTIME, VALID"})
+  void announcedAnomalyWithoutAProofPassesOnlyExtraTypesThatPermitIt(
+      AnomalyType extraType, RunOutcome.Kind expected) {
+    assertThat(decideOutcomeWithoutAnnouncedProof(Set.of(extraType)).kind()).isEqualTo(expected);
+  }
+
+  @Test
+  void announcedAnomalyWithoutAProofLeavesNoModelValidThatForbidsIt() {
+    assertThat(decideOutcomeWithoutAnnouncedProof(Set.of()).result().modelVerdicts())
+        .containsEntry(ConsistencyModel.SERIALIZABLE, Verdict.VALID)
+        .containsEntry(ConsistencyModel.STRICT_SERIALIZABLE, Verdict.UNKNOWN);
+  }
+
+  private static CheckOutcome decideOutcomeWithoutAnnouncedProof(Set<AnomalyType> extraTypes) {
+    LoggedRun run =
+        new LoggedRun().addRecord(new ControlRecord.AnomalyAnnounced(0, "G-single-item-realtime"));
+    CheckResult result =
+        new CheckResult(
+            Verdict.VALID,
+            "Checked.",
+            List.of(ConsistencyModel.SERIALIZABLE),
+            extraTypes,
+            Map.of(),
+            Map.of(),
+            null,
+            Map.of(
+                ConsistencyModel.SERIALIZABLE,
+                Verdict.VALID,
+                ConsistencyModel.STRICT_SERIALIZABLE,
+                Verdict.VALID),
+            List.of(),
+            null);
+    return CheckOutcome.decideOutcome(result, run.createLog());
   }
 
   @Test
