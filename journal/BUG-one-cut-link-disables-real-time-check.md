@@ -10,6 +10,6 @@
 
 **Cost.** The links stay in the reader's heap: by estimate 1 MB for each hour with three recorders, and 4 MB with five.
 
-**Remaining limit.** The process has no order until the next of those links. If [no recorder is reachable from all processes](BUG-timeline-orders-one-side-of-a-partition.md), some have none.
+Until the next of those links, a [supplementary timeline](BUG-timeline-orders-one-side-of-a-partition.md) orders the process.
 
 **Test.** `PartitionedRunTest.provesAStaleReadOfAProcessThatNeverReachesOneRecorder`.

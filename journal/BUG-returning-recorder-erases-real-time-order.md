@@ -22,6 +22,6 @@ The final check then dropped the announced proof, and nothing compared the verdi
 
 **What failed.** The first version passed every test, but followed a link from a dead clock to a recorder that started seconds later, and skipped the time between. Counting the unordered transactions of the old and the new reader in 300 simulated runs showed it. The totals are now 162,014 and 161,148, with no false order. Seven of those runs have lost order for more than five transactions: at most 63 with true clock rates, and 483 where all clocks step and freeze.
 
-**Remaining limit.** [One side of a partition has no order](BUG-timeline-orders-one-side-of-a-partition.md).
+The other side of a partition needed [a later fix](BUG-timeline-orders-one-side-of-a-partition.md).
 
 **Test.** `PartitionedRunTest`, `RealTimeSimulationTest.ordersTheAbsenceOfARecorderThatReturnsWithoutARecordedHandover` and `ordersTheOutageOfARecorderThatRestartsMuchLater`, and `CheckOutcomeTest.announcedAnomalyWithoutAProofPassesOnlyModelsThatPermitIt`.

@@ -1,13 +1,19 @@
-# The timeline orders only one side of a partition (open)
+# The timeline ordered only one side of a partition
 
 **Found by** the developer who fixed [the loss of all order in a partition](BUG-returning-recorder-erases-real-time-order.md), in a unit test.
 
-**How it shows.** A worker process that reaches only a minority of the recorders still runs its lookahead. A stale read among those transactions passes, although recorded messages prove it. The same holds whenever no recorder is reachable from all processes. Neither the outcome nor the reported clock-skew bound shows the missing order.
+**How it showed.** A worker process that reached only a minority of the recorders still ran its lookahead. A stale read among those transactions passed, although recorded messages proved it. The same held whenever no recorder was reachable from all processes. The reported clock-skew bound did not show the missing order.
 
-If a live checker has proven such an anomaly on an earlier timeline, the run exits with 1. A later `isoproof check`, or a checker that was restarted, exits with 2, and the export passes.
+**Cause.** A transaction had one interval on one timeline. Intervals cannot order two groups of transactions internally without also ordering some of one group before some of the other, which no message proves. So no choice of clocks can fix it, and neither can bounds through another clock: the two sides exchange no message.
 
-**Cause.** A transaction has one interval on one timeline. Intervals cannot order two groups of transactions internally without also ordering some of one group before some of the other, which no message proves.
+**Fix.**
 
-**Fix.** None yet. The checker would need one chain of real-time edges for each side.
+- `TimelineCoverage` finds the transactions that some recorder's clock bounds much better than the timeline does. That clock alone is then a supplementary timeline, for the blocks of that period.
+- The final check searches the same dependency graph once for each, and only from the pages whose first search reached those blocks. Times of different timelines are never compared. The evidence is a chain of two samples, so no format or verifier changed.
+- The widest clock-skew bound includes the greatest uncertainty of a transaction on the main timeline.
 
-**Test.** `PartitionedRunTest.provesAStaleReadOnTheMinoritySide`, expected to fail.
+**Cost.** The final check decodes the times of each block again in which a stream lacked samples for 200 ms, and those of each supplementary timeline. A report for models without real-time order decodes the times of all blocks.
+
+**Remaining limits.** Two processes without a common recorder are unordered, which the bound shows. A cycle is not found if it needs edges of two timelines. These anomalies are not announced during the run, and an export has only the main timeline.
+
+**Test.** `PartitionedRunTest.provesAStaleReadOnTheMinoritySide`, `provesAStaleReadOfEachPairOfProcessesThatShareOneRecorder`, `uncertaintyCoversTheTimeInWhichTwoProcessesShareNoRecorder` and `decidesARunWithRandomPartitions`, which also passed 600 seeds, live and cold.

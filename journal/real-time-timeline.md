@@ -8,7 +8,7 @@ drift, step or freeze. The result should be the same from every copy.
 
 ## Options
 
-Only the last was built.
+Only the last was built. [Supplementary timelines](BUG-timeline-orders-one-side-of-a-partition.md) add single clocks for the periods in which it orders too little.
 
 | Option | Why not |
 |---|---|
