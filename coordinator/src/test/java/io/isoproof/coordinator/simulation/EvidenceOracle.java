@@ -328,8 +328,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                             && failure.machine().equals(node.machine())));
     return hitsNodeMachine
         || truth.disturbsCoordinator(failure)
-        || failure.kind() == FailureKind.FULL_DISK
-        || (truth.hitsRecorder(failure)
+        || failure.kind() == FailureKind.FULL_DISK || truth.coincidesWithRecorderFault(failure) || (truth.hitsRecorder(failure)
             && truth.hasFailure(other -> !other.equals(failure) && truth.hitsRecorder(other)));
   }
 

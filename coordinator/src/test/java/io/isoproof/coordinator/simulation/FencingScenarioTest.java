@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.log.RunPhase;
@@ -69,6 +70,21 @@ class FencingScenarioTest {
     first.isolated = false;
 
     expectOutcomes(run, expectedKind, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {55_000, 55_500, 56_000, 60_000, 70_000})
+  void returningCoordinatorDoesNotStopTheWorkloadOfItsSuccessor(int returnMillis) {
+    SimulatedRun run = startRun(100, DatabaseDefect.NONE);
+    run.scheduleInPhase(RunPhase.RUNNING, 2_000, () -> first.isolated = true);
+    run.scheduleInPhase(RunPhase.RUNNING, returnMillis, () -> first.isolated = false);
+
+    expectOutcomes(run, Kind.VALID, 2);
+
+    long endMillis = run.observer.workloadEndMillis;
+    assertThat(run.observer.getSamples(run.database).load().containsAny(endMillis - 2_000, endMillis))
+        .as(simulator::formatTrace)
+        .isTrue();
   }
 
   @Test

@@ -187,7 +187,9 @@ final class RunTruth {
 
   /** Only the loss of most nodes shortens a wait, because some databases commit with half. */
   boolean losesHalfOfNodes(SimulatedDatabase database) {
-    return 2 * streamNodes(database).filter(this::mayBeExempt).count() == database.nodeCount;
+    return database.nodeCount % 2 == 0
+        && 2 * streamNodes(database).filter(this::mayBeExempt).count() >= database.nodeCount
+        && 2 * streamNodes(database).filter(node -> hasLostDisk(node.machine()) || isLost(node.machine()) == Certainty.YES).count() <= database.nodeCount;
   }
 
   /** Returns whether {@code failure} silences its machine until the end of the log. */

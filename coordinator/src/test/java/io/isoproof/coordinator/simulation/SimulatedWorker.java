@@ -39,6 +39,9 @@ final class SimulatedWorker extends SimulatedProcess {
   /** The appends that the current task has attempted. */
   final List<MicroOperation> taskAppends = new ArrayList<>();
 
+  /** The list lengths of the keys that the current task has confirmed. */
+  final List<Integer> taskLengths = new ArrayList<>();
+
   /** The recorders reply, but acknowledge no batch. */
   boolean throttled;
 
@@ -113,6 +116,7 @@ final class SimulatedWorker extends SimulatedProcess {
       if (!request.equals(task)) {
         taskEndMillis = simulator.getNowMillis() + computeReadMillis(request);
         taskAppends.clear();
+ taskLengths.clear();
       }
       task = request;
       stopping = false;

@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.simulation;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.log.ClusterSwept;
@@ -101,6 +102,31 @@ class UnreadableKeyScenarioTest {
   void unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss() {
     pageKeyCount = 1;
     expectLossAfterManyUnreadableKeys();
+  }
+
+  @Test
+  void transientFailureOfARereadHidesNoLossAfterEveryNodeHasTimedOut() {
+    AtomicInteger failureCount = new AtomicInteger();
+    runSweep(
+        DatabaseDefect.LOST_WRITE,
+        1_000,
+        (_, key) -> key == 0 || (hasListedKeys() && failureCount.incrementAndGet() <= 30),
+        Kind.INVALID);
+  }
+
+  @Test
+  void rereadsEndIfTheDatabaseStopsAnsweringForKeysThatItHasServed() {
+    pageKeyCount = 1;
+
+    ClusterSwept result =
+        runSweep(DatabaseDefect.HIDES_LAST_APPENDS, 1_000, (_, _) -> hasListedKeys(), Kind.UNKNOWN);
+
+    assertThat(result.failure()).contains("has no node that answers");
+    assertThat(result.durationMillis()).isLessThan(190_000);
+  }
+
+  private boolean hasListedKeys() {
+    return fleet.runsById.values().stream().anyMatch(run -> !run.history.clustersByQueryId.isEmpty());
   }
 
   @Test
