@@ -6,6 +6,6 @@
 
 **Cause.** `heal` opened the run without its secrets, and the agents took it for a run that has none.
 
-**Fix.** `heal` sends the secrets. An agent that does not get them notices that [by their digests](BUG-clean-up-leaves-secret-in-logs.md), and deletes the logs. A run with cells is ended by a request without secrets, so its logs are still deleted.
+**Fix.** `heal` sends the secrets. An agent that does not get them notices that [by their digests](BUG-clean-up-leaves-secret-in-logs.md), and deletes the logs. `EndCellRun` carries them too. Until it did, `heal` deleted the logs of a run with cells.
 
-**Test.** `FleetRunTest.healRedactsWhatANodeHasLoggedSinceTheRunEnded` and `AgentRecoveryTest.runThatIsResumedWithoutItsSecretLeavesItInNoLog`.
+**Test.** `CellRunTest.stopInTheStandbysDirectoryEndsTheRunAndHealRedactsTheLogs`, `FleetRunTest.healRedactsWhatANodeHasLoggedSinceTheRunEnded` and `AgentRecoveryTest.runThatIsResumedWithoutItsSecretLeavesItInNoLog`.

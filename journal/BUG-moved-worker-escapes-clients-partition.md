@@ -9,3 +9,5 @@
 **Fix.** Every responsive agent with the role `worker` gets them. If a process still reaches an agent without them, one that was absent at the start, the fault is healed at once and its detail says why.
 
 **Test.** `PartialFaultScenarioTest.clientsPartition*`.
+
+**Idle agents.** The restart of an agent without a worker process ends the fault early, which its detail says. The fault still counts as effective. The loss of such an agent does not end it, and the run still passes: `restartOfAnIdleAgentEndsAClientsPartitionThatStillCounts` and `lossOfAnIdleAgentNeitherEndsAClientsPartitionNorFailsTheRun`.

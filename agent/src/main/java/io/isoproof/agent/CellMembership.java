@@ -91,9 +91,9 @@ final class CellMembership {
       }
       case AgentRequest.GetCoordinatorState get ->
           getCoordinator(get.runId()).readState(get, isMember(get.runId()));
-      case AgentRequest.EndCellRun(String runId) -> {
+      case AgentRequest.EndCellRun(String runId, var secrets) -> {
         getCoordinator(runId).killProcess();
-        yield service.stopRun(runId);
+        yield service.stopRun(runId, secrets);
       }
       case AgentRequest.LeaveCell(String runId) -> {
         if (isMember(runId)) {

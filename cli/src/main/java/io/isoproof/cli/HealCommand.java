@@ -5,18 +5,21 @@ import static java.util.Objects.requireNonNull;
 import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.LocalAgent;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.coordinator.cell.RootCoordinator;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.launch.FleetMaintenance;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.TestFileParser;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
+import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -103,6 +106,9 @@ final class HealCommand implements Callable<Integer> {
     overrides.forEach((key, value) -> parser.addOverride("--set", key, value));
     try {
       String plugin = manifest.configuration().database().plugin();
+      if (required && manifest.listCells().isEmpty()) {
+        RootCoordinator.readSecrets(manifest); // Fails before a resumption would stop the nodes.
+      }
       // The unchanged options still name the logs, and the secrets to redact in them.
       return required
           ? parser.restoreLocalOptions(plugin, manifest.localSettings())
@@ -147,7 +153,11 @@ final class HealCommand implements Callable<Integer> {
   private static int finishRun(RunFiles files, Map<String, String> localOptions)
       throws IOException, InterruptedException {
     files.requestFinish();
+    Optional<RunStatus> earlierStatus = files.readStatus();
     int exitCode = RunLauncher.launchRun(files, localOptions);
+    if (exitCode == ExitCode.BAD_INPUT && earlierStatus.isPresent() && files.needsHeal()) {
+      files.writeStatus(earlierStatus.get()); // It has the open faults, and any proven anomaly.
+    }
     if (exitCode == ExitCode.UNKNOWN && files.lacksSealedHistory()) {
       System.out.println(
           "The history is not sealed. Run this command again when the recorders are back.");

@@ -1,8 +1,12 @@
 package io.isoproof.cli;
 
 import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunManifest;
+import io.isoproof.transport.Transport;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,8 +30,11 @@ final class StopCommand implements Callable<Integer> {
   private int stopRun() throws IOException, InterruptedException {
     if (run.queryCoordinator(new StatusRequest.StopRun()).isEmpty()) {
       RunFiles files = RunFiles.openRun(run.directory).requireWholeRun();
-      files.requestStop();
-      if (!files.isActive()) {
+      boolean isForwarded = forwardStop(files);
+      if (!isForwarded || !files.isActive()) { // The file would make a standby exit.
+        files.requestStop();
+      }
+      if (!isForwarded && !files.isActive()) {
         System.out.println("The run in " + files.directory() + " is not active.");
         return 0;
       }
@@ -35,5 +42,32 @@ final class StopCommand implements Callable<Integer> {
     System.out.println(
         "Stop requested. 'isoproof status' shows the progress, and then the verdict.");
     return 0;
+  }
+
+  /** Returns whether the coordinators of an unfinished fleet run have accepted the stop. */
+  private static boolean forwardStop(RunFiles files) {
+    try {
+      RunManifest manifest = files.readManifest();
+      if (!manifest.usesFleet() || manifest.placement() == null || !files.needsHeal()) {
+        return false;
+      }
+      try (Transport transport = manifest.openTransport()) {
+        FleetStop stop = new FleetStop(manifest, transport);
+        if (stop.stopCoordinator()) {
+          return true;
+        }
+        List<String> cells = stop.stopCells();
+        if (!cells.isEmpty()) {
+          System.out.printf(
+              "No root answers. Stopped %s. 'isoproof heal %s' ends and collects all cells.%n",
+              String.join(", ", cells), files.directory());
+        }
+        return !cells.isEmpty();
+      }
+    } catch (IOException | ConfigurationException e) {
+      System.err.println(
+          "isoproof: warning: cannot ask the fleet's coordinators: " + e.getMessage());
+      return false;
+    }
   }
 }

@@ -14,6 +14,7 @@ import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -290,16 +291,7 @@ class CellRunTest {
     try (TestRun run = startRun("run", 2, 2)) {
       awaitCommitsInAllCells(run);
       TestRun.killMarkedProcesses(run.getDirectory());
-      for (Cell cell : listCells(run)) {
-        assertThat(
-                IsoproofProcess.runCommand(
-                        directory,
-                        "stop",
-                        "--coordinator=" + cell.listCoordinatorAddresses().getFirst(),
-                        "--credentials=credentials")
-                    .exitCode())
-            .isZero();
-      }
+      assertThat(run.runCommand("stop").standardOutput()).contains("Stopped cell1, cell2.");
       awaitIdleAgents(1, 2);
       assertThat(run.runCommand("status").exitCode()).isEqualTo(2);
       // The second cell's sealed history must then be checked again.
@@ -320,6 +312,33 @@ class CellRunTest {
       next.awaitExit(0);
       assertThat(listCells(next)).isEmpty();
       assertThat(next.getDirectory().resolve("cells")).doesNotExist();
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void stopInTheStandbysDirectoryEndsTheRunAndHealRedactsTheLogs() throws Exception {
+    pluginJars = ReferenceWrapperPlugin.installPlugin(directory, PasswordPlugin.class);
+    Files.writeString(directory.resolve("password.txt"), PasswordPlugin.PASSWORD);
+    String database =
+        "--set=database={plugin: %s, plugin-jars: %s, nodes: 1, clusters: 2, leave-running: true, options: {password: {file: password.txt}}}"
+            .formatted(PasswordPlugin.NAME, pluginJars);
+    startAgents(1, 2);
+    try (TestRun root = startRun("root", 2, 2, database);
+        TestRun standby = startRun("standby", 2, 2, database, "--standby=1")) {
+      awaitCommitsInAllCells(root);
+      standby.awaitStatus("the standby follows the run", status -> status.sample() != null);
+      standby.requestStop();
+      standby.awaitExit(0);
+      root.awaitExit(0);
+      Cell cell = listCells(root).getFirst();
+      Path log = directory.resolve(cell.agents().getFirst(), cell.runId(), "logs", "c1n1.log");
+      Files.writeString(
+          log, "closing " + PasswordPlugin.PASSWORD + "\n", StandardOpenOption.APPEND);
+
+      assertThat(root.runCommand("heal").exitCode()).isZero();
+
+      assertThat(log).content().contains("closing [redacted]");
     }
   }
 

@@ -7,6 +7,7 @@ import io.isoproof.checker.Checker;
 import io.isoproof.checker.Verdict;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.proof.ConsistencyModel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,27 @@ class RunOutcomeTest {
       assertThat(run.runCommand("heal").standardOutput())
           .contains("The workload ran for only", "of the planned 3600s");
       verifyOutcome(run, 2, Verdict.UNKNOWN);
+    }
+  }
+
+  @Test
+  void healThatCannotReadASecretLeavesTheRunToTheNextHeal() throws Exception {
+    Path secretFile = Files.writeString(directory.resolve("password.txt"), PasswordPlugin.PASSWORD);
+    String database =
+        "--set=database={plugin: %s, plugin-jars: %s, nodes: 1, options: {password: {file: password.txt}}}"
+            .formatted(
+                PasswordPlugin.NAME,
+                ReferenceWrapperPlugin.installPlugin(directory, PasswordPlugin.class));
+    try (TestRun run = new TestRun(directory.resolve("run"), SINGLE_NODE_RUN, database)) {
+      run.awaitCommits();
+      run.killHarness();
+      Files.delete(secretFile);
+
+      assertThat(run.runCommand("heal").exitCode()).isEqualTo(254);
+      assertThat(run.getDirectory().resolve("logs/n1.log")).exists();
+
+      Files.writeString(secretFile, PasswordPlugin.PASSWORD);
+      assertThat(run.runCommand("heal").standardOutput()).contains("The workload ran for only");
     }
   }
 

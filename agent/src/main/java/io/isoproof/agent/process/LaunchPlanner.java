@@ -92,7 +92,7 @@ final class LaunchPlanner {
   }
 
   String redactSecrets(String text) {
-    return settings.createRedactor().redactSecrets(text);
+    return nodePlanner.redactSecrets(text);
   }
 
   private RecorderGroup createRecorderGroup() {

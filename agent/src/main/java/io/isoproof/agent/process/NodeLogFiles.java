@@ -92,9 +92,27 @@ record NodeLogFiles(
     return List.copyOf(files);
   }
 
+  /** Omits all of {@code text} if a node was started with a secret that has changed since. */
   @Override
   public String redactSecrets(String text) {
-    return settings.createRedactor().redactSecrets(text);
+    return hasChangedSecrets()
+        ? "[redacted, because a secret has changed]"
+        : settings.createRedactor().redactSecrets(text);
+  }
+
+  /** While the secrets are awaited, the coordinator that receives a text redacts it. */
+  private boolean hasChangedSecrets() {
+    try {
+      for (String name : pendingRedactions.listNodes()) {
+        if (!settings.isAwaitingSecrets()
+            && pendingRedactions.hasOtherSecrets(name, settings.listSecrets())) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   /**

@@ -96,6 +96,10 @@ final class NodePlanner {
     return new LaunchPlan(prependArguments(addClockPrefix(name, prefix), command), directory, null);
   }
 
+  String redactSecrets(String text) {
+    return logFiles.redactSecrets(text);
+  }
+
   private static void requireFreePort(Node node) throws IOException {
     if (isPortInUse(node)) {
       throw new RequestFailedException(

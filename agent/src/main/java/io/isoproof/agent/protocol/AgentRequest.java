@@ -120,8 +120,16 @@ public sealed interface AgentRequest<R> extends Request<R> {
   /**
    * Kills the cell's coordinator, and acts as {@link EndRun} without keeping nodes or deleting
    * data.
+   *
+   * @param secrets the secret options, without which the agent deletes the logs that need redaction
    */
-  record EndCellRun(String runId) implements CellRequest<List<FaultStatus>> {}
+  record EndCellRun(String runId, Map<String, String> secrets)
+      implements CellRequest<List<FaultStatus>> {
+    @Override
+    public String toString() {
+      return "EndCellRun[runId=" + runId + "]";
+    }
+  }
 
   /** Kills the cell's coordinator, and stops dialing the cell. */
   record LeaveCell(String runId) implements CellRequest<Void> {}

@@ -46,6 +46,17 @@ public record RunAssignment(
     this(pluginName, cluster, recorderAddresses, clockOffsetsEnabled, List.of(Map.of()), List.of());
   }
 
+  /** Returns this assignment with {@code options} in place of the common ones. */
+  public RunAssignment withOptions(Map<String, String> options) {
+    return new RunAssignment(
+        pluginName,
+        new Cluster(runId(), cluster.nodes(), options),
+        recorderAddresses,
+        clockOffsetsEnabled,
+        clusterOptions,
+        logPatterns);
+  }
+
   /** Returns one cluster as its plugin sees it: with its own run ID, and node indexes from 0. */
   public Cluster createCluster(int clusterIndex, Map<String, String> commonOptions) {
     String id = clusterOptions.size() == 1 ? runId() : runId() + "_c" + (clusterIndex + 1);

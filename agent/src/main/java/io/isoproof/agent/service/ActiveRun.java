@@ -19,6 +19,7 @@ import io.isoproof.transport.RequestFailedException.Reason;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +111,10 @@ final class ActiveRun {
 
   RunAssignment getAssignment() {
     return runHost.getAssignment();
+  }
+
+  void acceptSecrets(Map<String, String> secrets) {
+    runHost.acceptSecrets(getAssignment().withOptions(secrets));
   }
 
   Availability getAvailability() {

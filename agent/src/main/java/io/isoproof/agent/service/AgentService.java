@@ -253,12 +253,24 @@ public final class AgentService {
   }
 
   /** Heals and stops what is left of run {@code runId}, and returns the statuses of its faults. */
-  public synchronized List<FaultStatus> stopRun(String runId) throws IOException {
+  public synchronized List<FaultStatus> stopRun(String runId, Map<String, String> secrets)
+      throws IOException {
     Optional<ActiveRun> run = findActiveRun(runId);
     if (run.isPresent()) {
+      run.get().acceptSecrets(secrets);
       return run.get().interruptRun();
     }
-    return isStored(runId) ? cleanUpRun(host, endedRuns, runId) : List.of();
+    return cleanUpStoredRun(runId, secrets);
+  }
+
+  private List<FaultStatus> cleanUpStoredRun(String runId, Map<String, String> secrets)
+      throws IOException {
+    if (!isStored(runId)) {
+      return List.of();
+    }
+    RunHost runHost = host.reopenRun(runId);
+    runHost.acceptSecrets(runHost.getAssignment().withOptions(secrets));
+    return new ActiveRun(host, runHost, endedRuns, false).interruptRun();
   }
 
   private synchronized @Nullable Object serveCleanUp(
@@ -274,12 +286,9 @@ public final class AgentService {
         .findEnd(runId)
         .filter(end -> end.kind() == RunEnd.Kind.INTERRUPTED)
         .ifPresent(end -> endedRuns.addEnd(end.withKind(RunEnd.Kind.UNSEALED)));
-    if (request.leaveNodesRunning() || !isStored(runId)) {
-      return List.of();
-    }
-    RunHost runHost = host.reopenRun(runId);
-    runHost.acceptSecrets(request.run());
-    return new ActiveRun(host, runHost, endedRuns, false).interruptRun();
+    return request.leaveNodesRunning()
+        ? List.of()
+        : cleanUpStoredRun(runId, request.run().cluster().options());
   }
 
   private boolean isStored(String runId) throws IOException {

@@ -362,14 +362,16 @@ final class SupervisedProcess {
   private String recordExit(ProcessRecord process, Kind kind, OptionalInt exitCode) {
     Integer code = exitCode.isPresent() ? exitCode.getAsInt() : null;
     String output = control.readLastOutput();
+    String summary = code == null ? "exited" : "exited with code " + code;
     String description =
-        (code == null ? "exited" : "exited with code " + code)
+        summary
             + (output.isEmpty()
                 ? ""
                 : "; logs/%s.log ends with: %s"
                     .formatted(
                         process.request().name(), Texts.takeSuffix(output, QUOTED_OUTPUT_LENGTH)));
-    LOGGER.warn("{} {}", process.request().name(), description);
+    // A restarted agent may not have the secrets that are in the output.
+    LOGGER.warn("{} {}", process.request().name(), summary);
     updateRecord(addEvent(process, kind, description, code, output));
     return description;
   }

@@ -173,7 +173,7 @@ class FencingTest {
 
   @Test
   void cleanUpOfAnInterruptedRunFencesItsCoordinator() throws IOException {
-    service.stopRun("first");
+    service.stopRun("first", Map.of());
 
     cleanUpFirstRun(false);
 

@@ -10,6 +10,9 @@ final class ParameterValues {
   /** These end an unquoted value in some syntaxes, and are part of it in others. */
   private static final String SEPARATORS = "&;,|<>)]}`\"'";
 
+  /** In a shell, these end a value of any length. A query string may have them inside one. */
+  private static final String SHELL_OPERATORS = ";|<>)";
+
   private static final int MAX_VALUE_COUNT = 16;
 
   /** A shorter part of a word is ordinary text, whose redaction would make a log unreadable. */
@@ -37,10 +40,13 @@ final class ParameterValues {
   static List<String> listValues(String text, int nameIndex, int valueIndex) {
     List<String> values = new ArrayList<>();
     String rest = text.substring(valueIndex);
-    // An outer string escapes the quotes of the command that it holds.
-    addWordPrefixes(rest.startsWith("\\\"") ? rest.replace("\\\"", "\"") : rest, values);
-    // "NAME=VALUE", where the value may have spaces.
     char previous = nameIndex == 0 ? ' ' : text.charAt(nameIndex - 1);
+    // An outer string escapes the quotes of the command that it holds.
+    addWordPrefixes(
+        rest.startsWith("\\\"") ? rest.replace("\\\"", "\"") : rest,
+        previous == '?' || previous == '&',
+        values);
+    // "NAME=VALUE", where the value may have spaces.
     if ((previous == '"' || previous == '\'')
         && text.lastIndexOf(previous, valueIndex) == nameIndex - 1
         && rest.indexOf(previous) > 0) {
@@ -55,7 +61,7 @@ final class ParameterValues {
   }
 
   /** Adds the first word of {@code text}, and its part before each separator. */
-  private static void addWordPrefixes(String text, List<String> values) {
+  private static void addWordPrefixes(String text, boolean isInQuery, List<String> values) {
     StringBuilder value = new StringBuilder();
     Matcher token = TOKEN.matcher(text);
     boolean followsQuote = false;
@@ -65,7 +71,9 @@ final class ParameterValues {
         break;
       }
       boolean endsWord =
-          index + 1 == text.length() || Character.isWhitespace(text.charAt(index + 1));
+          index + 1 == text.length()
+              || Character.isWhitespace(text.charAt(index + 1))
+              || (!isInQuery && SHELL_OPERATORS.indexOf(text.charAt(index)) >= 0);
       if (isOnlySeparators(text.substring(index, index + 1))
           && values.size() < MAX_VALUE_COUNT
           && (endsWord || value.length() >= MIN_PREFIX_LENGTH)) {

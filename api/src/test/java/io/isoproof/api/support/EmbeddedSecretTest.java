@@ -68,6 +68,8 @@ class EmbeddedSecretTest {
           export DB_PASSWORD=0nly-me; exec server => 0nly-me
           DB_PASSWORD=0nly,me;exec server => 0nly,me
           (DB_PASSWORD=0nly-me)|tee => 0nly-me
+          PASSWORD=abc;exec server => abc
+          server --password abc>log => abc
           password=0nly;me&user=tester => 0nly;me
           password=first;token=0nly-me => 0nly-me
           URL='host=db password=0n&ly-me sslmode=require' => 0n&ly-me
@@ -93,6 +95,9 @@ class EmbeddedSecretTest {
     assertThat(EmbeddedSecret.findSecrets("DB_PASSWORD=e,Xk29fjQw exec server"))
         .map(EmbeddedSecret::value)
         .containsExactly("e,Xk29fjQw");
+    assertThat(EmbeddedSecret.findSecrets("db?password=e;Xk29fjQw&ssl=true"))
+        .map(EmbeddedSecret::value)
+        .containsExactly("e;Xk29fjQw");
     assertThat(EmbeddedSecret.findSecrets("DB_PASSWORD=abc; exec server"))
         .map(EmbeddedSecret::value)
         .contains("abc");

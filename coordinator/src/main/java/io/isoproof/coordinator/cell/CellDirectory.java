@@ -9,6 +9,7 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
 import io.isoproof.report.ProofFile;
 import io.isoproof.report.ResultsJson;
+import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.config.CellConfiguration;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.config.TestConfiguration;
@@ -185,14 +186,7 @@ final class CellDirectory {
   void installResults(boolean proofsOnly) throws IOException {
     Path staging = files.directory().resolve(STAGING_DIRECTORY);
     if (!proofsOnly && Files.exists(staging.resolve(ResultsJson.FILE_NAME))) {
-      for (String path : CheckerSupervisor.RESULT_PATHS) {
-        DurableFiles.deleteRecursively(files.directory().resolve(path));
-      }
-      for (String path : CheckerSupervisor.RESULT_PATHS.reversed()) {
-        if (Files.exists(staging.resolve(path))) {
-          Files.move(staging.resolve(path), files.directory().resolve(path));
-        }
-      }
+      ReportDirectory.installReport(staging, files.directory());
     } else {
       // A check that did not finish leaves only the proofs that it announced.
       for (Path proof : DurableFiles.listDirectory(staging.resolve(ProofFile.DIRECTORY))) {

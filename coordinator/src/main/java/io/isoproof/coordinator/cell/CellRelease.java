@@ -55,7 +55,7 @@ public record CellRelease(EventLoop loop, Fleet fleet, RunFiles files) {
   }
 
   /** Heals and stops each cell's run on its agents. Returns the faults that may remain. */
-  public List<String> releaseAgents() throws IOException {
+  public List<String> releaseAgents(Map<String, String> secrets) throws IOException {
     RunManifest manifest = files.readManifest();
     loop.runUntil(
         () ->
@@ -78,18 +78,19 @@ public record CellRelease(EventLoop loop, Fleet fleet, RunFiles files) {
       }
     }
     // Until its own agent has killed it, a coordinator can open the run again on the others.
-    var replies = endRuns(runIds);
+    var replies = endRuns(runIds, secrets);
     runIds
         .keySet()
         .removeIf(agent -> requireNonNull(replies.get(agent)).state() != Future.State.SUCCESS);
-    replies.putAll(endRuns(runIds));
+    replies.putAll(endRuns(runIds, secrets));
     problems.addAll(Fleet.describeEndReplies(replies));
     return problems;
   }
 
   private Map<AgentSession, CompletableFuture<List<FaultStatus>>> endRuns(
-      Map<AgentSession, String> runIds) {
-    return awaitReplies(runIds, AgentRequest.EndCellRun::new, AgentSession.REQUEST_TIMEOUT);
+      Map<AgentSession, String> runIds, Map<String, String> secrets) {
+    return awaitReplies(
+        runIds, runId -> new AgentRequest.EndCellRun(runId, secrets), AgentSession.REQUEST_TIMEOUT);
   }
 
   /** Sends each agent the request that {@code requestFactory} creates for its run ID. */

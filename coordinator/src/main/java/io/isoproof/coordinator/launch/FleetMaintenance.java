@@ -66,7 +66,7 @@ public final class FleetMaintenance implements AutoCloseable {
   public List<String> releaseAgents() throws IOException, InterruptedException {
     rejectActiveCoordinator();
     if (!manifest.listCells().isEmpty()) {
-      return new CellRelease(loop, fleet, files).releaseAgents();
+      return new CellRelease(loop, fleet, files).releaseAgents(readSecrets());
     }
     return new AgentRelease(loop, fleet, manifest, readSecrets())
         .releaseAgents(files.readStatus().map(RunStatus::faults).orElse(List.of()));

@@ -16,7 +16,8 @@ public sealed interface StatusRequest<R> extends Request<R> {
   record StopRun() implements StatusRequest<RunStatus> {}
 
   /**
-   * The root's request to end the workload of the cell with {@code runId}.
+   * Ends the workload only if the coordinator serves {@code runId}, which is a cell's or a whole
+   * run's.
    *
    * @param byUser false if the run's processes died, so that the cell is judged on its whole plan
    */

@@ -12,6 +12,7 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.PartitionShape;
 import io.isoproof.run.schedule.TargetRole;
@@ -105,13 +106,23 @@ record FaultResolver(
           selector, createMinoritySelector(fault).selectTargets(fault.targets(), downProcesses));
     }
     if (selector == TargetSelector.PRIMARIES) {
-      if (!primaries.isEmpty()) {
+      if (!primaries.isEmpty() && !selectsWholeCluster(fault, primaries)) {
         return fault.withTargets(selector, primaries);
       }
       selector = TargetSelector.ONE;
     }
     return fault.withTargets(
         selector, selector.selectTargets(listCandidates(fault.role(), fault), random));
+  }
+
+  /**
+   * Returns whether {@code primaries} are all of several nodes. Such a fault would isolate them
+   * from nothing, or stop the whole cluster, unless it is a partition that divides its targets.
+   */
+  private boolean selectsWholeCluster(FaultSpecification fault, List<String> primaries) {
+    return primaries.size() > 1
+        && !(fault.kind() == FaultKind.PARTITION && fault.shape().dividesTargets())
+        && Set.copyOf(primaries).containsAll(listCandidates(fault.role(), fault));
   }
 
   private MinoritySelector createMinoritySelector(FaultSpecification fault) {

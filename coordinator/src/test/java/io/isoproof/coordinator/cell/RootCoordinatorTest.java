@@ -649,6 +649,25 @@ class RootCoordinatorTest {
   }
 
   @Test
+  void healKeepsTheUsersFilesAmongACellsProofs() throws IOException {
+    formCells();
+    configureAnnouncedAnomaly();
+    assertAnnouncedProofIsCollected();
+    Path proofDirectory = directory.resolve("cells/cell1/proofs");
+    Files.writeString(proofDirectory.resolve("notes.txt"), "notes");
+    Files.writeString(proofDirectory.resolve("G1a-1.json"), "annotated");
+    plantAnomaly(0);
+    listAgents(0).forEach(agent -> agent.writesResults = true);
+    getCoordinator(0, 0).writesAnnouncedProof = false;
+    isHeal = true;
+
+    assertAnomalyIsProvenInFirstCell();
+    assertThat(proofDirectory.resolve("notes.txt")).hasContent("notes");
+    assertThat(proofDirectory.resolve("G1a-1.json.1")).hasContent("annotated");
+    assertThat(proofDirectory.resolve("G1a-1.json")).hasContent("{}");
+  }
+
+  @Test
   void healCollectsTheProofsOfAnInvalidCell() throws IOException {
     formCells();
     plantAnomaly(0);
@@ -705,11 +724,11 @@ class RootCoordinatorTest {
   void cleanUpNeedsTheAnswerOfAnAgentWithoutAKnownFault() throws IOException {
     formCells();
     CellRelease release = new CellRelease(loop, fleet, new RunFiles(directory));
-    assertThat(release.releaseAgents()).isEmpty();
+    assertThat(release.releaseAgents(Map.of())).isEmpty();
 
     agents.get("e").connected = false;
 
-    assertThat(release.releaseAgents())
+    assertThat(release.releaseAgents(Map.of()))
         .singleElement()
         .asString()
         .contains("agent e did not answer");

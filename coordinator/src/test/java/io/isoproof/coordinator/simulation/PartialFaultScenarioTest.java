@@ -205,8 +205,29 @@ class PartialFaultScenarioTest {
     assertThat(affectedMachines).isEmpty();
   }
 
-  /** Worker-1 has the only worker process, and is lost during the partition. */
-  private void startClientsPartitionWithAMovingWorker() {
+  @Test
+  void restartOfAnIdleAgentEndsAClientsPartitionThatStillCounts() {
+    startClientsPartition();
+    crashAgent("worker-2", 20_000);
+
+    FaultRecord fault = awaitFirstFault(RunOutcome.Kind.VALID);
+    assertThat(fault.effective()).isTrue();
+    assertThat(fault.detail()).startsWith("worker-2: ended it early");
+  }
+
+  @Test
+  void lossOfAnIdleAgentNeitherEndsAClientsPartitionNorFailsTheRun() {
+    startClientsPartition();
+    new FailureInjector(run)
+        .scheduleMachineFailure(12_000, "worker-2", FailureKind.CRASH, FailureInjector.PERMANENT);
+    List<String> affectedMachines = sampleAffectedMachines(65_000);
+
+    assertThat(awaitFirstFault(RunOutcome.Kind.VALID).effective()).isTrue();
+    assertThat(affectedMachines).containsExactly("node-1", "worker-1");
+  }
+
+  /** Worker-1 has the only worker process. */
+  private void startClientsPartition() {
     var partition =
         new FaultSpecification(
             FaultKind.PARTITION,
@@ -226,6 +247,10 @@ class PartialFaultScenarioTest {
     run =
         new SimulatedRun(
             fleet, SimulatedRun.createConfiguration(1, 200, 1, schedule, 1), DatabaseDefect.NONE);
+  }
+
+  private void startClientsPartitionWithAMovingWorker() {
+    startClientsPartition();
     new FailureInjector(run)
         .scheduleMachineFailure(12_000, "worker-1", FailureKind.CRASH, FailureInjector.PERMANENT);
   }

@@ -51,14 +51,10 @@ record EarlierReport(Path directory, JsonNode results) {
 
   /**
    * Copies this report to {@code earlier-reports/N} if it proves an anomaly with a proof that is
-   * not among {@code nextProofs}.
+   * not among those of {@code next}.
    */
-  void archiveUnlessRepeated(List<ProofFile> nextProofs) throws IOException {
-    Set<String> nextDigests =
-        nextProofs.stream()
-            .filter(file -> provesAnomaly(file.path()))
-            .map(ProofFile::computeDigest)
-            .collect(Collectors.toSet());
+  void archiveUnlessRepeated(EarlierReport next) throws IOException {
+    Set<String> nextDigests = next.listAnomalyDigests();
     List<String> paths = listOwnProofs();
     if (paths.stream()
         .filter(EarlierReport::provesAnomaly)
@@ -77,6 +73,15 @@ record EarlierReport(Path directory, JsonNode results) {
       Files.createDirectories(archive.resolve(path).getParent());
       Files.copy(directory.resolve(path), archive.resolve(path));
     }
+  }
+
+  Set<String> listAnomalyDigests() {
+    return results
+        .path(ResultsJson.PROOF_FILES_FIELD)
+        .propertyStream()
+        .filter(proof -> provesAnomaly(proof.getKey()))
+        .map(proof -> proof.getValue().asText())
+        .collect(Collectors.toSet());
   }
 
   private static boolean provesAnomaly(String path) {
@@ -121,7 +126,7 @@ record EarlierReport(Path directory, JsonNode results) {
     }
   }
 
-  private List<String> listPaths() throws IOException {
+  List<String> listPaths() throws IOException {
     List<String> paths = new ArrayList<>();
     for (String name : List.of(ProofFile.DIRECTORY, ProofFile.PERMITTED_DIRECTORY)) {
       if (Files.isDirectory(directory.resolve(name))) {

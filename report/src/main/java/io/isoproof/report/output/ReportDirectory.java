@@ -127,12 +127,7 @@ public final class ReportDirectory {
       TextFiles.replaceFile(staging.resolve(HtmlReport.FILE_NAME), html.join());
       TextFiles.replaceFile(staging.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));
       TextFiles.replaceFile(staging.resolve(ResultsJson.FILE_NAME), json.join());
-      replaceReport(proofFiles, staging, directory);
-      if (!report.result().proofs().isEmpty()) {
-        for (AnomalyType type : AnomalyType.values()) {
-          Files.deleteIfExists(resolveAnnouncedProof(type, directory));
-        }
-      }
+      installReport(staging, directory);
     } finally {
       DurableFiles.deleteRecursively(staging);
     }
@@ -141,23 +136,47 @@ public final class ReportDirectory {
     }
   }
 
-  private static void replaceReport(List<ProofFile> proofFiles, Path staging, Path directory)
-      throws IOException {
-    for (ProofFile file : proofFiles) {
-      Files.createDirectories(directory.resolve(file.path()).getParent());
+  /**
+   * Replaces the report in {@code directory} with the one in {@code staging}. The user's files
+   * stay, and one that has the path of a new proof is renamed.
+   */
+  public static void installReport(Path staging, Path directory) throws IOException {
+    EarlierReport next = EarlierReport.readReport(staging);
+    List<String> proofPaths = next.listPaths();
+    for (String path : proofPaths) {
+      Files.createDirectories(directory.resolve(path).getParent());
     }
     EarlierReport earlier = EarlierReport.readReport(directory);
     if (holdsRun(directory)) {
-      earlier.archiveUnlessRepeated(proofFiles);
+      earlier.archiveUnlessRepeated(next);
     }
     earlier.deleteFiles();
+    for (String path : proofPaths) {
+      renameConflictingFile(directory.resolve(path), staging.resolve(path));
+    }
     for (String path :
         Stream.concat(
-                proofFiles.stream().map(ProofFile::path),
+                proofPaths.stream(),
                 Stream.of(HtmlReport.FILE_NAME, JunitXml.FILE_NAME, ResultsJson.FILE_NAME))
+            .filter(candidate -> Files.exists(staging.resolve(candidate)))
             .toList()) {
       Files.move(
           staging.resolve(path), directory.resolve(path), StandardCopyOption.REPLACE_EXISTING);
+    }
+    if (!next.listAnomalyDigests().isEmpty()) {
+      for (AnomalyType type : AnomalyType.values()) {
+        Files.deleteIfExists(resolveAnnouncedProof(type, directory));
+      }
+    }
+  }
+
+  private static void renameConflictingFile(Path file, Path replacement) throws IOException {
+    if (Files.isRegularFile(file) && Files.mismatch(file, replacement) >= 0) {
+      int number = 1;
+      while (Files.exists(Path.of(file + "." + number))) {
+        number++;
+      }
+      Files.move(file, Path.of(file + "." + number));
     }
   }
 

@@ -16,7 +16,7 @@ public enum TargetSelector {
   /** The smallest majority. */
   MAJORITY,
   ALL,
-  /** The primaries when the fault starts, or one node if the plugin reports none. */
+  /** The primaries when the fault starts, or one node if the plugin reports none or all. */
   PRIMARIES,
   /** {@link #PRIMARIES} every second time, otherwise {@link #ONE} or {@link #MINORITY}. */
   ANY,

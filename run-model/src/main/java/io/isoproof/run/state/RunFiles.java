@@ -167,7 +167,14 @@ public record RunFiles(Path directory) {
         return true;
       }
     }
-    return readOutcome().map(RunOutcome::needsHeal).orElse(true);
+    return readOutcome().map(RunOutcome::needsHeal).orElse(true) || wasResumptionRefused();
+  }
+
+  /** Returns whether a coordinator met an error in its set-up after the workload had started. */
+  private boolean wasResumptionRefused() throws IOException {
+    return hasStartedWorkload()
+        && readManifest().listCells().isEmpty()
+        && readOutcome().filter(outcome -> outcome.kind() == RunOutcome.Kind.BAD_INPUT).isPresent();
   }
 
   /** Returns whether the run, or one of its cells, has neither a verdict nor a sealed history. */

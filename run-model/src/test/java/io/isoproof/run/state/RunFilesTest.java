@@ -3,6 +3,7 @@ package io.isoproof.run.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.config.FakePlugin;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,19 @@ class RunFilesTest {
     files.writeManifest(
         new RunManifest(name, FakePlugin.createConfiguration(), null, null, placement, false));
     return files;
+  }
+
+  @Test
+  void refusalAfterTheWorkloadHasStartedIsNotFinal() throws IOException {
+    RunFiles run = createRun("1", new Placement(List.of(), List.of()));
+    run.writeStatus(
+        RunStatus.createIdle(
+            run.readManifest(), new RunOutcome(RunOutcome.Kind.BAD_INPUT, "the port is in use")));
+    assertThat(run.needsHeal()).isFalse();
+
+    Files.createFile(run.directory().resolve("workload-started"));
+
+    assertThat(run.needsHeal()).isTrue();
   }
 
   @Test

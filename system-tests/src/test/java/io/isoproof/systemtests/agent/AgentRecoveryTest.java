@@ -370,6 +370,29 @@ class AgentRecoveryTest {
 
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void exitAfterAChangeOfTheSecretDoesNotQuoteTheFormerOne(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent =
+        AgentFixture.startWithWrapper(environment, directory, "echo SERVER; exec SERVER")) {
+      agent.startRun(RUN_ID, 1, Map.of("password", "0nly-me"));
+      var publicRun = agent.call(new AgentRequest.Describe()).activeRun();
+      agent.killAgent();
+      agent.startAgent();
+      agent.resumeRun(publicRun.withOptions(Map.of("password", "rotated")));
+
+      ProcessTree.killProcesses(agent.listTree("n1"));
+
+      waitUntil(
+          "the exit is journaled",
+          () -> agent.getProcess("n1").state() == ProcessStatus.State.EXITED);
+      assertThat(agent.getProcess("n1").events().toString())
+          .contains("exited")
+          .doesNotContain("0nly-me");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void runThatIsResumedWithoutItsSecretLeavesItInNoLog(
       Environment environment, @TempDir Path directory) throws Exception {
     try (var agent =
