@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -52,6 +53,7 @@ public final class RecorderSupervisor {
   private long lastMajorityMillis;
   private long epochLeaseStartMillis = Long.MAX_VALUE;
   private long epochLeaseEndMillis = Long.MIN_VALUE;
+  private BooleanSupplier isAnnouncementDue = () -> false;
   private boolean polling;
 
   public RecorderSupervisor(
@@ -78,6 +80,7 @@ public final class RecorderSupervisor {
                       RunContext.RECONCILE_PERIOD, () -> startRecorder(index, throttle));
             });
     context.loop().addPeriodicTask(POLL_PERIOD, this::pollStatuses);
+    context.loop().addPeriodicTask(Duration.ZERO, this::pollAnnouncement);
   }
 
   /** Logs replacements of recorders, except those that {@code predecessorLog} has. */
@@ -90,9 +93,19 @@ public final class RecorderSupervisor {
     lastMajorityMillis = context.getClockMillis();
   }
 
-  /** Stops the workload also in processes that no agent reaches. */
+  /**
+   * Stops the workload also in processes that no agent reaches, once the log so far is durable. The
+   * announcement is final, so no successor may find the workload still running.
+   */
   public void announceWorkloadEnd() {
-    client.announceWorkloadEnd();
+    isAnnouncementDue = context.log().createDurabilityCondition();
+  }
+
+  private void pollAnnouncement() {
+    if (isAnnouncementDue.getAsBoolean()) {
+      isAnnouncementDue = () -> false;
+      client.announceWorkloadEnd();
+    }
   }
 
   private Placement.Location getLocation(int index) {

@@ -116,9 +116,6 @@ public final class ClusterSweep {
    */
   private long silenceDeadlineMillis = Long.MAX_VALUE;
 
-  /** Whether the current page's reads omit the keys that no node has served. */
-  private boolean readsOnlyServedKeys;
-
   private IncompleteLists lists =
       new IncompleteLists(new Page(List.of(), List.of(), Map.of(), null), List.of());
   private long missingCount;
@@ -415,7 +412,7 @@ public final class ClusterSweep {
 
   /**
    * Ends the reads on each node that has timed out and answers for no key of this step. If no node
-   * answers for a page, its keys may be the cause, unless a node has served each of them before.
+   * answers for a page, its keys may be the cause, unless a node has served one of them before.
    */
   private void deactivateSilentNodes() {
     if (state == State.CONVERGE
@@ -425,12 +422,21 @@ public final class ClusterSweep {
             Math.min(
                 silenceDeadlineMillis, context.getClockMillis() + timeouts.recovery().toMillis());
       }
-      if (!readsOnlyServedKeys) {
+      if (context.getClockMillis() < silenceDeadlineMillis
+          || !lists.lacksRereadOfServedKey()
+          || retriesServedKeys()) {
         return;
       }
     }
     silenceDeadlineMillis = Long.MAX_VALUE;
     nodes.forEach(SweptNode::deactivateIfSilent);
+  }
+
+  /** After every node has timed out, a transient failure must not hide an incomplete list. */
+  private boolean retriesServedKeys() {
+    return !hasAwaitedNode()
+        && getStateMillis() < timeouts.recovery().toMillis()
+        && lists.lacksRereadOfServedKey();
   }
 
   private void evaluatePass(long startMillis) {
@@ -455,9 +461,15 @@ public final class ClusterSweep {
       enterState(State.LIST);
       readEndMillis = OptionalLong.of(stateStartMillis);
       listing.startListing();
-    } else if (state == State.CONVERGE && !awaitsNode && missingKey == null) {
+    } else if (state == State.CONVERGE
+        && !awaitsNode
+        && missingKey == null
+        && !retriesServedKeys()) {
       finishPage();
-    } else if (state == State.CONVERGE && !awaitsNode && startMillis >= rereadDeadlineMillis) {
+    } else if (state == State.CONVERGE
+        && !awaitsNode
+        && missingKey != null
+        && startMillis >= rereadDeadlineMillis) {
       startConfirmation();
     }
   }
@@ -517,7 +529,7 @@ public final class ClusterSweep {
 
   private void startRereads(Page page) {
     lists = new IncompleteLists(page, nodes);
-    readsOnlyServedKeys = context.getClockMillis() >= silenceDeadlineMillis;
+    boolean readsOnlyServedKeys = context.getClockMillis() >= silenceDeadlineMillis;
     // A worker gives up on a node after a series of failures, so the served keys come first.
     List<KeySelection.Listed> selections =
         (readsOnlyServedKeys ? Stream.of(true) : Stream.of(true, false))

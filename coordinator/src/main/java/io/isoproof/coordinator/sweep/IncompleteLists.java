@@ -51,6 +51,12 @@ final class IncompleteLists {
                     .anyMatch(lengths -> lengths[index] != KeyPage.UNREAD));
   }
 
+  /** Returns whether no reread has answered for some key that a node has served before. */
+  boolean lacksRereadOfServedKey() {
+    return selectKeys(true).stream()
+        .anyMatch(key -> !rereadKeyIndexes.get(Collections.binarySearch(keys, key)));
+  }
+
   void startPass() {
     incompleteNodeIndexes.clear();
   }

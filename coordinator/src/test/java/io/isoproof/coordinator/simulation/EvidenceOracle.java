@@ -3,6 +3,7 @@ package io.isoproof.coordinator.simulation;
 import static io.isoproof.coordinator.simulation.Invariants.require;
 
 import io.isoproof.coordinator.fault.FaultLog;
+import io.isoproof.coordinator.run.ReadinessMonitor;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
@@ -253,7 +254,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                         !truth
                             .getSamples(node)
                             .ready()
-                            .containsAll(dueMillis - TOLERANCE_MILLIS, decisionMillis))
+                            .containsAll(dueMillis - computeCheckDelayMillis(node), decisionMillis))
             || truth.log.getFaults().stream()
                 .filter(
                     earlier ->
@@ -263,6 +264,15 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                 .anyMatch(earlier -> mayAwaitHeal(earlier, dueMillis, decisionMillis)),
         "the cluster had recovered before %s",
         skip);
+  }
+
+  /** If a coordinator's machine cannot reach the node, its agent may be the first to try next. */
+  private long computeCheckDelayMillis(Node node) {
+    boolean needsAgents =
+        node.isDefective()
+            && run.fleet.coordinatorMachines.stream()
+                .anyMatch(machine -> machine.equals(node.database().cutOffMachine));
+    return TOLERANCE_MILLIS + (needsAgents ? ReadinessMonitor.AGENT_CHECK_INTERVAL_MILLIS : 0);
   }
 
   private boolean awaitsAgentToStart(SimulatedDatabase database, long dueMillis) {
@@ -328,7 +338,9 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                             && failure.machine().equals(node.machine())));
     return hitsNodeMachine
         || truth.disturbsCoordinator(failure)
-        || failure.kind() == FailureKind.FULL_DISK || truth.coincidesWithRecorderFault(failure) || (truth.hitsRecorder(failure)
+        || failure.kind() == FailureKind.FULL_DISK
+        || truth.coincidesWithRecorderFault(failure)
+        || (truth.hitsRecorder(failure)
             && truth.hasFailure(other -> !other.equals(failure) && truth.hitsRecorder(other)));
   }
 

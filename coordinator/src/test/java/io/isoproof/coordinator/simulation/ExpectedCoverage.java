@@ -234,7 +234,8 @@ record ExpectedCoverage(RunTruth truth) {
             && load.containsAny(effectMillis - TOLERANCE_MILLIS, effectMillis + TOLERANCE_MILLIS)
             && load.measureLongestMillis(
                     Math.max(getStartMillis() + 1_000, effectMillis - TOLERANCE_MILLIS),
-                    Math.min(getEndMillis() - 500, effectMillis + TOLERANCE_MILLIS),
+                    // A gap that begins within the tolerance must reach the limit.
+                    Math.min(getEndMillis() - 500, effectMillis + TOLERANCE_MILLIS + 600),
                     false)
                 < 600,
         isConfirmed

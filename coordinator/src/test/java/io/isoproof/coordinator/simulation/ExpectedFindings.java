@@ -221,8 +221,11 @@ record ExpectedFindings(RunTruth truth) {
 
   /** Returns whether some key fails on every node that the sweep must read. */
   private Certainty hasUnreadableKey(SimulatedDatabase database) {
+    if (database.hasKeyThatNoNodeReads()) {
+      return Certainty.YES;
+    }
     return Certainty.of(
-        failsReads(truth.streamNodes(database).findFirst().orElseThrow()),
+        truth.streamNodes(database).allMatch(this::failsReads),
         truth.streamNodes(database).anyMatch(this::failsReads)
             && truth
                 .streamNodes(database)
@@ -527,7 +530,7 @@ record ExpectedFindings(RunTruth truth) {
         || (database.hasOccurred(DatabaseDefect.HIDES_LAST_APPENDS) && database.pinsReads)) {
       return MAYBE;
     }
-    if (database.hasUnreadableKey(0)) {
+    if (database.hasKeyThatNoNodeReads()) {
       return Certainty.of(completes == Certainty.YES && truth.isUndisturbed(), true);
     }
     if (!isDiverged(node)) {

@@ -1,6 +1,5 @@
 package io.isoproof.coordinator.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.log.RunPhase;
@@ -72,17 +71,27 @@ class FencingScenarioTest {
     expectOutcomes(run, expectedKind, 2);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {55_000, 55_500, 56_000, 60_000, 70_000})
-  void returningCoordinatorDoesNotStopTheWorkloadOfItsSuccessor(int returnMillis) {
+  @Test
+  void coordinatorWithoutARecorderMajorityDoesNotEndTheWorkload() {
     SimulatedRun run = startRun(100, DatabaseDefect.NONE);
-    run.scheduleInPhase(RunPhase.RUNNING, 2_000, () -> first.isolated = true);
-    run.scheduleInPhase(RunPhase.RUNNING, returnMillis, () -> first.isolated = false);
+    List<SimulatedMachine> cutOffMachines =
+        fleet.machines.stream()
+            .filter(machine -> !machine.equals(first) && !machine.name.equals("recorder-1"))
+            .toList();
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        2_000,
+        () -> cutOffMachines.forEach(machine -> machine.unreachableMachine = first));
+    run.scheduleInPhase(RunPhase.RUNNING, 3_000, run::requestStop);
 
-    expectOutcomes(run, Kind.VALID, 2);
+    run.awaitEnd();
 
-    long endMillis = run.observer.workloadEndMillis;
-    assertThat(run.observer.getSamples(run.database).load().containsAny(endMillis - 2_000, endMillis))
+    long startMillis = run.getStartMillis(RunPhase.RUNNING);
+    assertThat(
+            run.observer
+                .getSamples(run.database)
+                .load()
+                .containsAll(startMillis + 2_000, startMillis + 6_000))
         .as(simulator::formatTrace)
         .isTrue();
   }

@@ -5,6 +5,7 @@ import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunPhase;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -100,6 +101,7 @@ final class RunObserver {
   private final Set<Long> confirmedFaultIds = new HashSet<>();
   private final Set<Integer> sweptClusters = new HashSet<>();
   private final Set<ClusterSwept> loggedSweeps = new HashSet<>();
+  private final Map<Integer, Collection<String>> stuckNodesByFaultId = new HashMap<>();
   private boolean hasFinalStopStarted;
   private boolean stopped;
 
@@ -166,7 +168,7 @@ final class RunObserver {
     firstRecordMillis = firstRecordMillis < 0 ? logEndMillis : firstRecordMillis;
     hasFinalStopStarted |= record instanceof ControlRecord.FinalStopStarted;
     if (record instanceof FaultRecord fault
-        && fault.state() == FaultState.HEALED
+        && endsOnSomeNode(fault)
         && sweptClusters.contains(fault.specification().computeClusterIndex())
         && (hasFinalStopStarted || run.recorders.areWorkerStreamsClosed() || !hasFinalStop())) {
       lateHealIds.add(fault.id());
@@ -194,6 +196,13 @@ final class RunObserver {
       workloadEndMillis = logEndMillis;
       attemptStartMillis = logEndMillis;
     }
+  }
+
+  /** Returns whether {@code fault} is healed, or no longer stuck on one of its nodes. */
+  private boolean endsOnSomeNode(FaultRecord fault) {
+    Collection<String> earlierNodes = stuckNodesByFaultId.put(fault.id(), fault.listStuckNodes());
+    return fault.state() == FaultState.HEALED
+        || (earlierNodes != null && !fault.listStuckNodes().containsAll(earlierNodes));
   }
 
   private boolean hasFinalStop() {

@@ -189,7 +189,13 @@ final class RunTruth {
   boolean losesHalfOfNodes(SimulatedDatabase database) {
     return database.nodeCount % 2 == 0
         && 2 * streamNodes(database).filter(this::mayBeExempt).count() >= database.nodeCount
-        && 2 * streamNodes(database).filter(node -> hasLostDisk(node.machine()) || isLost(node.machine()) == Certainty.YES).count() <= database.nodeCount;
+        && 2
+                * streamNodes(database)
+                    .filter(
+                        node ->
+                            hasLostDisk(node.machine()) || isLost(node.machine()) == Certainty.YES)
+                    .count()
+            <= database.nodeCount;
   }
 
   /** Returns whether {@code failure} silences its machine until the end of the log. */

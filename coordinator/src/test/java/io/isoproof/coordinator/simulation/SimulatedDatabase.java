@@ -251,6 +251,12 @@ final class SimulatedDatabase {
         .anyMatch(entry -> entry.acknowledged() && !failsRead.test(nodeIndex, entry.key()));
   }
 
+  /** Only the last node can have an unreadable key that another node serves. */
+  boolean hasKeyThatNoNodeReads() {
+    return reads.nodesWithUnreadableKey.stream()
+        .anyMatch(index -> index < Math.max(1, defectiveNodeIndex));
+  }
+
   boolean isDataDeleted() {
     return dataDeleted;
   }

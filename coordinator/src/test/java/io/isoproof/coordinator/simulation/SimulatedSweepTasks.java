@@ -157,7 +157,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
 
   private TaskResult confirmKeys(WorkerRequest.AppendAndRead confirmation) {
     List<Integer> lengths = worker.taskLengths;
- for (long key : confirmation.keys().subList(lengths.size(), confirmation.keys().size())) {
+    for (long key : confirmation.keys().subList(lengths.size(), confirmation.keys().size())) {
       Invariants.require(
           !IntStream.range(0, worker.database.nodeCount)
               .allMatch(index -> worker.database.failsRead.test(index, key)),
@@ -180,7 +180,8 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
                   .count());
     }
     return new TaskResult(
-        confirmation.taskId(), List.copyOf(lengths),
+        confirmation.taskId(),
+        List.copyOf(lengths),
         worker.taskAppends.stream()
             .map(append -> ((MicroOperation.Append) append).value())
             .collect(Collectors.toSet()),

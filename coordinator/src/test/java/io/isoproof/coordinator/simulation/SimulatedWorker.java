@@ -116,7 +116,7 @@ final class SimulatedWorker extends SimulatedProcess {
       if (!request.equals(task)) {
         taskEndMillis = simulator.getNowMillis() + computeReadMillis(request);
         taskAppends.clear();
- taskLengths.clear();
+        taskLengths.clear();
       }
       task = request;
       stopping = false;

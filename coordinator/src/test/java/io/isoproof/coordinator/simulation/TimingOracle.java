@@ -100,10 +100,22 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                 .count()
             * PAGE_MILLIS
         + (truth.healed ? RESTART_MILLIS : 0)
-        + (hasHealMissedRecorderMove() ? 4 * truth.agentTimeoutMillis : 0)
+        + (hasHealMissedRecorderMove() ? computeSecondMoveMillis() : 0)
         + (database.hasOccurred(DatabaseDefect.LOST_WRITE)
             ? run.configuration.timeouts().resolveReread().toMillis()
             : 0);
+  }
+
+  /** After a second recorder's failure, the others have no active majority until the move. */
+  private long computeSecondMoveMillis() {
+    return truth.hasFailure(this::delaysRecorderReplacement)
+        ? computeReplacementDelayMillis()
+        : 4 * truth.agentTimeoutMillis;
+  }
+
+  private long computeReplacementDelayMillis() {
+    return run.configuration.timeouts().recorderMajority().toMillis()
+        - 2 * truth.agentTimeoutMillis;
   }
 
   /** Returns whether a heal lacked a standby's move, and started a recorder that does not serve. */
@@ -159,11 +171,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
               : failure.startMillis();
       if (delaysRecorderReplacement(failure)) {
         delayEndMillis =
-            Math.max(
-                delayEndMillis,
-                failure.startMillis()
-                    + run.configuration.timeouts().recorderMajority().toMillis()
-                    - 2 * truth.agentTimeoutMillis);
+            Math.max(delayEndMillis, failure.startMillis() + computeReplacementDelayMillis());
       }
       if (hasSuccessor(failure)) {
         delayEndMillis = Math.min(delayEndMillis, failure.startMillis() + TAKEOVER_MILLIS);

@@ -1,6 +1,5 @@
 package io.isoproof.coordinator.simulation;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.log.ClusterSwept;
@@ -11,6 +10,7 @@ import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.workload.generator.KeySpace;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -126,7 +126,8 @@ class UnreadableKeyScenarioTest {
   }
 
   private boolean hasListedKeys() {
-    return fleet.runsById.values().stream().anyMatch(run -> !run.history.clustersByQueryId.isEmpty());
+    return fleet.runsById.values().stream()
+        .anyMatch(run -> !run.history.clustersByQueryId.isEmpty());
   }
 
   @Test
