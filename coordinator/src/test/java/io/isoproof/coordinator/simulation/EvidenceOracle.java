@@ -254,7 +254,9 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                         !truth
                             .getSamples(node)
                             .ready()
-                            .containsAll(dueMillis - computeCheckDelayMillis(node), decisionMillis))
+                            .containsAll(
+                                findLastCheckMillis(dueMillis) - computeCheckDelayMillis(node),
+                                decisionMillis))
             || truth.log.getFaults().stream()
                 .filter(
                     earlier ->
@@ -264,6 +266,20 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                 .anyMatch(earlier -> mayAwaitHeal(earlier, dueMillis, decisionMillis)),
         "the cluster had recovered before %s",
         skip);
+  }
+
+  /** A coordinator that is cut off at {@code dueMillis} has seen no recovery since that began. */
+  private long findLastCheckMillis(long dueMillis) {
+    return truth.failures.stream()
+        .filter(
+            failure ->
+                truth.disturbsCoordinator(failure) && failure.kind() == FailureKind.PARTITION)
+        .filter(
+            failure ->
+                truth.getEndMillis(failure) >= dueMillis
+                    && !truth.observer.coordinated.containsAny(dueMillis, dueMillis))
+        .mapToLong(InjectedFailure::startMillis)
+        .reduce(dueMillis, Math::min);
   }
 
   /** If a coordinator's machine cannot reach the node, its agent may be the first to try next. */
