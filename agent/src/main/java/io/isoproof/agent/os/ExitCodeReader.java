@@ -11,6 +11,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,15 +63,11 @@ public final class ExitCodeReader implements AutoCloseable {
   }
 
   private final Map<ProcessEntry, Integer> descriptors = new HashMap<>();
+  private final Map<ProcessEntry, Integer> knownCodes = new HashMap<>();
 
   public static boolean isSupportedByKernel() {
     String[] version = System.getProperty("os.version").split("\\D", -1);
     return Integer.parseInt(version[0]) * 1_000 + Integer.parseInt(version[1]) >= 6_015;
-  }
-
-  /** Returns whether the code of {@code process} stays readable after it is reaped. */
-  public boolean keepsExitCode(ProcessEntry process) {
-    return descriptors.containsKey(process) && isSupportedByKernel();
   }
 
   /** Keeps the codes of {@code processes}, which must not have exited yet, if the kernel can. */
@@ -85,8 +82,27 @@ public final class ExitCodeReader implements AutoCloseable {
     }
   }
 
-  /** Returns the code that a shell would report, or empty if it is unknown or the process runs. */
+  /** Returns those codes of {@code processes} that {@link #readExitCode} knows. */
+  public List<Integer> readExitCodes(List<ProcessEntry> processes) throws IOException {
+    List<Integer> codes = new ArrayList<>();
+    for (ProcessEntry process : processes) {
+      readExitCode(process).ifPresent(codes::add);
+    }
+    return codes;
+  }
+
+  /**
+   * Returns the code that a shell would report, or empty if it is unknown or the process runs. A
+   * code that was read once stays known.
+   */
   public OptionalInt readExitCode(ProcessEntry process) throws IOException {
+    Integer knownCode = knownCodes.get(process);
+    OptionalInt code = knownCode == null ? queryKernel(process) : OptionalInt.of(knownCode);
+    code.ifPresent(value -> knownCodes.put(process, value));
+    return code;
+  }
+
+  private OptionalInt queryKernel(ProcessEntry process) throws IOException {
     if (process.isAlive()) {
       return OptionalInt.empty();
     }

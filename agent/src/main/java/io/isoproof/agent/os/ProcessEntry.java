@@ -7,6 +7,7 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -43,6 +44,14 @@ public record ProcessEntry(
 
   public static ProcessEntry readCurrent() {
     return find(ProcessHandle.current().pid()).orElseThrow();
+  }
+
+  /** Returns whether all {@code processes} exit before {@link System#nanoTime} is the deadline. */
+  public static boolean awaitExits(List<ProcessEntry> processes, long deadlineNanos)
+      throws IOException {
+    return Polling.waitUntil(
+        Duration.ofNanos(deadlineNanos - System.nanoTime()),
+        () -> processes.stream().noneMatch(ProcessEntry::isAlive));
   }
 
   /** Returns whether this process, and not a later one with its ID, is alive now. */
@@ -112,6 +121,11 @@ public record ProcessEntry(
 
   public boolean ignoresSignal(Signal signal) {
     return hasMaskBit("SigIgn:", signal.getNumber() - 1);
+  }
+
+  /** Returns whether {@code signal} was sent to the process, and has not been delivered. */
+  public boolean hasPendingSignal(Signal signal) {
+    return hasMaskBit("ShdPnd:", signal.getNumber() - 1);
   }
 
   /**

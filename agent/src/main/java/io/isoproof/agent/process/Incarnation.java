@@ -19,6 +19,10 @@ record Incarnation(
     String workingDirectory,
     @Nullable ExitWatcher exitWatcher,
     @Nullable ListeningSockets serverSockets) {
+  boolean isCleanExit(int exitCode) {
+    return exitCode == 0 || exitCode == stopSignal.getExitCode();
+  }
+
   Incarnation withServerSockets(ListeningSockets sockets) {
     return new Incarnation(tree, stopSignal, service, workingDirectory, exitWatcher, sockets);
   }

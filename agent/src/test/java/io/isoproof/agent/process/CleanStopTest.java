@@ -21,12 +21,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Requires(Prerequisite.PYTHON)
 class CleanStopTest {
   private static final int FAILED_STOP_EXIT_CODE = 101;
+  private static final StopResult CLEAN_STOP = new StopResult(false, OptionalInt.empty());
+  private static final StopResult TIMED_OUT_STOP = new StopResult(true, OptionalInt.empty());
+  private static final StopResult UNOBSERVED_STOP =
+      new StopResult(false, OptionalInt.empty(), true);
+
+  private static final String TRANSLATING_WRAPPER =
+      "trap 'kill -USR1 $!; wait $!; exit $?' TERM; SERVER & wait";
+
+  /** For a server that never exits. */
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(500);
 
   /** Runs its arguments, and reaps their orphans at once, which a container's init may not do. */
   private static final String REAPER_SCRIPT =
@@ -43,6 +54,8 @@ class CleanStopTest {
 
   /** False closes the stop's pidfds before any exit, which gives the results of an old kernel. */
   private boolean keepsPidfds = true;
+
+  private boolean isServerListening = true;
 
   private static void assumeExitCodesInPidfds() {
     assumeTrue(ExitCodeReader.isSupportedByKernel(), "this test needs Linux 6.15");
@@ -82,7 +95,12 @@ class CleanStopTest {
       var incarnation =
           new Incarnation(tree, Signal.TERM, false, directory.toString(), watcher, null);
       return new CleanStop(
-              "n1", incarnation, List.of(), null, () -> List.of(server), directory.resolve("log"))
+              "n1",
+              incarnation,
+              List.of(),
+              null,
+              () -> isServerListening ? List.of(server) : List.of(),
+              directory.resolve("log"))
           .stopProcess(Role.NODE, timeout, keepsPidfds ? () -> {} : reader::close, reader);
     } finally {
       tree.kill();
@@ -103,51 +121,72 @@ class CleanStopTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "before Linux 6.15, a node without its exit watcher stops like a service",
-      withExceptions = AssertionError.class)
   void failedStopIsNotCleanWithoutAnExitWatcherOrPidfds() throws Exception {
     keepsPidfds = false;
-    assertThat(stopFailingServer(true)).isNotEqualTo(new StopResult(false, OptionalInt.empty()));
+    assertThat(stopFailingServer(true)).isEqualTo(UNOBSERVED_STOP);
   }
 
   @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
   @Test
-  void serverThatExitsJustBeforeTheTimeoutStopsCleanly() throws Exception {
-    assumeExitCodesInPidfds();
-    verifyLateExitIsClean();
-  }
-
-  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
-  @Test
-  @ExpectedToFail(
-      value = "before Linux 6.15, the exit code of a reaped orphan is lost",
-      withExceptions = AssertionError.class)
   void serverThatExitsJustBeforeTheTimeoutStopsCleanlyWithoutPidfds() throws Exception {
     keepsPidfds = false;
-    verifyLateExitIsClean();
-  }
-
-  /** The server exits in the last tenth of the timeout, and after its wrapper. */
-  private void verifyLateExitIsClean() throws Exception {
-    String script =
-        "trap 'sleep 27.1; while kill -0 $PPID; do sleep 0.05; done 2>&-; exit 0' TERM; echo $$; while :; do sleep 0.1; done";
+    String script = "trap 'sleep 27.5; exit 0' TERM; echo $$; while :; do sleep 0.1; done";
     List<String> command = List.of("bash", "-c", "trap : EXIT; bash -c \"$0\"", script);
-    assertThat(stopServer(command, false, Duration.ofSeconds(30)))
-        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+    assertThat(stopServer(command, false, Duration.ofSeconds(30))).isEqualTo(CLEAN_STOP);
   }
 
   /**
    * Stops bash script {@code wrapper}, in which SERVER is a server that exits with 0 on SIGTERM.
    */
   private StopResult stopWrapper(String wrapper) throws Exception {
+    return stopWrapper(wrapper, "trap 'exit 0' TERM", Duration.ofSeconds(20));
+  }
+
+  private StopResult stopWrapper(String wrapper, String serverTraps, Duration timeout)
+      throws Exception {
     // The server reports its start once its wrapper waits.
     String script =
-        "trap 'exit 0' TERM; until grep -q wait /proc/$PPID/wchan; do sleep 0.01; done; echo $$; while :; do sleep 0.1; done";
+        serverTraps
+            + "; until grep -q wait /proc/$PPID/wchan; do sleep 0.01; done; echo $$; while :; do sleep 0.1; done";
     return stopServer(
-        List.of("bash", "-c", wrapper.replace("SERVER", "bash -c \"$0\""), script),
-        false,
-        Duration.ofSeconds(20));
+        List.of("bash", "-c", wrapper.replace("SERVER", "bash -c \"$0\""), script), false, timeout);
+  }
+
+  static List<String> listOrdinaryWrappers() {
+    return List.of(
+        "SERVER; exit 0",
+        "SERVER | cat",
+        "trap : EXIT; SERVER",
+        "trap 'kill $!' TERM; SERVER & wait $!; wait $!",
+        "trap 'kill -KILL $!; exit 0' TERM; SERVER & wait",
+        "trap 'kill $!; wait $!; exit 0' TERM; SERVER & while kill -0 $!; do sleep 0.2; done");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOrdinaryWrappers")
+  void serverDecidesTheResultUnderAnyWrapperWithoutPidfds(String wrapper) throws Exception {
+    keepsPidfds = false;
+    Duration timeout = Duration.ofSeconds(20);
+    assertThat(stopWrapper(wrapper, "trap 'exit 0' TERM", timeout)).isEqualTo(CLEAN_STOP);
+    assertThat(stopWrapper(wrapper, "trap 'exit 101' TERM", timeout))
+        .isEqualTo(new StopResult(false, OptionalInt.of(101)));
+    // This server hangs in its shutdown, and a second signal would make it exit with 0.
+    assertThat(stopWrapper(wrapper, "trap 'trap \"exit 0\" TERM' TERM", SHORT_TIMEOUT))
+        .isEqualTo(TIMED_OUT_STOP);
+  }
+
+  @Test
+  void wrapperThatOutlivesAllOtherProcessesIsKilledWithoutAFailure() throws Exception {
+    String wrapper = "trap 'kill $!' TERM; SERVER & while :; do sleep 0.1; done";
+    assertThat(stopWrapper(wrapper, "trap 'exit 0' TERM", Duration.ofSeconds(4)))
+        .isEqualTo(CLEAN_STOP);
+  }
+
+  @Test
+  void serverThatDoesNotListenYetStopsCleanlyUnderADeferredTrap() throws Exception {
+    isServerListening = false;
+    assertThat(stopWrapper("trap : TERM; SERVER; exit $?", "true", Duration.ofSeconds(10)))
+        .isEqualTo(CLEAN_STOP);
   }
 
   @Test
@@ -155,7 +194,7 @@ class CleanStopTest {
     assertThat(
             stopWrapper(
                 "SERVER & pid=$!; trap 'kill $pid; wait $pid; exit $?' TERM; while kill -0 $pid; do sleep 1; done; exit 3"))
-        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+        .isEqualTo(CLEAN_STOP);
   }
 
   @ParameterizedTest
@@ -181,46 +220,63 @@ class CleanStopTest {
       withExceptions = AssertionError.class)
   void exitTrapThatKillsTheExitedServerStopsCleanly() throws Exception {
     assertThat(stopWrapper("set -e; SERVER & pid=$!; trap 'kill $pid' EXIT; wait $pid"))
-        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+        .isEqualTo(CLEAN_STOP);
   }
 
   @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
   @Test
   void processThatHangsUnderAWaitingWrapperExceedsTheTimeout() throws Exception {
     assertThat(stopWrapper("trap '' TERM; sleep 600 & trap wait TERM; SERVER & wait"))
-        .isEqualTo(new StopResult(true, OptionalInt.empty()));
+        .isEqualTo(TIMED_OUT_STOP);
   }
 
   @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
   @Test
   void foregroundCommandThatDefersATrapIsNoHang() throws Exception {
-    assertThat(stopWrapper("trap 'kill $!' TERM; SERVER & sleep 600"))
-        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+    assertThat(stopWrapper("trap 'kill $!' TERM; SERVER & sleep 600")).isEqualTo(CLEAN_STOP);
   }
 
   @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
   @Test
-  void serverThatOnlyItsWrapperCanStopGetsHalfOfTheTimeout() throws Exception {
-    assumeExitCodesInPidfds();
-    verifyTranslatedStopIsClean(3);
+  void serverThatOnlyItsWrapperCanStopGetsTheWholeTimeout() throws Exception {
+    String traps = "trap : TERM; trap 'sleep 4.5; exit 0' USR1";
+    assertThat(stopWrapper(TRANSLATING_WRAPPER, traps, Duration.ofSeconds(8)))
+        .isEqualTo(CLEAN_STOP);
   }
 
-  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
+  @Test
+  void wrapperOfAServerThatIgnoresTheSignalGetsItAtOnce() throws Exception {
+    String traps = "trap '' TERM; trap 'exit 0' USR1";
+    assertThat(stopWrapper(TRANSLATING_WRAPPER, traps, Duration.ofMinutes(10)))
+        .isEqualTo(CLEAN_STOP);
+  }
+
+  @Test
+  void serverThatHangsAfterATranslatedSignalExceedsTheTimeout() throws Exception {
+    assertThat(stopWrapper(TRANSLATING_WRAPPER, "trap : TERM USR1", SHORT_TIMEOUT))
+        .isEqualTo(TIMED_OUT_STOP);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "the wrapper gets the signal only after half of the timeout",
+      value = "it cannot be told from a server that begins its shutdown on the translated signal",
       withExceptions = AssertionError.class)
-  void serverThatOnlyItsWrapperCanStopGetsTheWholeTimeout() throws Exception {
-    verifyTranslatedStopIsClean(15);
+  void slowServerUnderATranslatingWrapperExceedsTheTimeout() throws Exception {
+    String traps = "trap 'sleep 3; exit 0' TERM; trap : USR1";
+    assertThat(stopWrapper(TRANSLATING_WRAPPER, traps, Duration.ofSeconds(2)))
+        .isEqualTo(TIMED_OUT_STOP);
   }
 
-  private void verifyTranslatedStopIsClean(int shutdownSeconds) throws Exception {
-    String script =
-        "trap : TERM; trap 'sleep %d; exit 0' USR1; echo $$; while :; do sleep 0.1; done"
-            .formatted(shutdownSeconds);
-    String wrapper = "trap 'kill -USR1 $!; wait $!; exit $?' TERM; bash -c \"$0\" & wait";
-    assertThat(stopServer(List.of("bash", "-c", wrapper, script), false, Duration.ofSeconds(20)))
-        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+  @Test
+  @ExpectedToFail(
+      value = "it cannot be told from a server that is too slow",
+      withExceptions = AssertionError.class)
+  void serverThatItsWrapperStopsWithoutASignalStopsCleanly() throws Exception {
+    String wrapper = "trap 'touch %s; exit 0' TERM; SERVER & wait";
+    Path file = directory.resolve("stop");
+    String traps = "trap 'until test -e %s; do sleep 0.01; done; exit 0' TERM".formatted(file);
+    assertThat(stopWrapper(wrapper.formatted(file), traps, Duration.ofSeconds(1)))
+        .isEqualTo(CLEAN_STOP);
   }
 
   @Test
@@ -238,13 +294,8 @@ class CleanStopTest {
 
   @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
   @Test
-  @ExpectedToFail(
-      value = "the wrapper forwards the signal that it gets after half of the timeout",
-      withExceptions = AssertionError.class)
   void serverThatAbortsOnASecondSignalStopsCleanly() throws Exception {
-    assumeExitCodesInPidfds();
-    assertThat(stopSlowServer("lambda *_: os._exit(1)", 0))
-        .isEqualTo(new StopResult(false, OptionalInt.empty()));
+    assertThat(stopSlowServer("lambda *_: os._exit(1)", 0)).isEqualTo(CLEAN_STOP);
   }
 
   /** The shutdown takes just over half of the timeout, under a wrapper that forwards SIGTERM. */
@@ -276,19 +327,30 @@ class CleanStopTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a wrapper may stop its server with SIGKILL",
-      withExceptions = AssertionError.class)
   void hungServerThatItsWrapperKillsDoesNotStopCleanly() throws Exception {
-    String script = "trap '' TERM; echo $$; exec sleep 600";
-    String wrapper = "trap 'kill -KILL $!; exit 0' TERM; bash -c \"$0\" & wait";
-    assertThat(stopServer(List.of("bash", "-c", wrapper, script), false, Duration.ofSeconds(20)))
-        .isNotEqualTo(new StopResult(false, OptionalInt.empty()));
+    assumeExitCodesInPidfds();
+    assertThat(stopServerThatItsWrapperKills())
+        .isEqualTo(new StopResult(false, OptionalInt.of(137)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "before Linux 6.15, only a wrapper that reaps its server learns the code",
+      withExceptions = AssertionError.class)
+  void hungServerThatItsWrapperKillsDoesNotStopCleanlyWithoutPidfds() throws Exception {
+    keepsPidfds = false;
+    assertThat(stopServerThatItsWrapperKills()).isNotEqualTo(CLEAN_STOP);
+  }
+
+  private StopResult stopServerThatItsWrapperKills() throws Exception {
+    String wrapper = "trap 'kill -KILL $!; wait $!; exit 0' TERM; SERVER & wait";
+    return stopWrapper(wrapper, "trap '' TERM", Duration.ofSeconds(20));
   }
 
   @Test
   void trapThatFailsToStopAnExitedDaemonStopsCleanly() throws Exception {
-    assertThat(stopDaemon(0)).isEqualTo(new StopResult(false, OptionalInt.empty()));
+    assumeExitCodesInPidfds();
+    assertThat(stopDaemon(0)).isEqualTo(CLEAN_STOP);
   }
 
   @Test
@@ -299,13 +361,11 @@ class CleanStopTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "before Linux 6.15, the exit code of a daemon is lost",
-      withExceptions = AssertionError.class)
   void trapReportsTheFailureOfItsDaemonWithoutPidfds() throws Exception {
     keepsPidfds = false;
+    // A daemon's code is known if the stop reads it before the daemon is reaped.
     assertThat(stopDaemon(FAILED_STOP_EXIT_CODE))
-        .isNotEqualTo(new StopResult(false, OptionalInt.empty()));
+        .isIn(UNOBSERVED_STOP, new StopResult(false, OptionalInt.of(1)));
   }
 
   /** The daemon exits with {@code exitCode} on SIGTERM, and its wrapper with 1. */

@@ -200,7 +200,7 @@ final class FleetFaultEffects implements FaultEffects {
   public Duration getStopTimeout(FaultSpecification fault) {
     return fault.role() == TargetRole.DATABASE && fault.kind() == FaultKind.RESTART
         ? fault.targets().stream()
-            .map(context.database()::getStopTimeout)
+            .map(context.database()::computeMaximumStopDuration)
             .max(Comparator.naturalOrder())
             .orElse(Duration.ZERO)
         : Duration.ZERO;

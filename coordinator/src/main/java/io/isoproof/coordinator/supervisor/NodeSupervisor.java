@@ -111,7 +111,7 @@ public final class NodeSupervisor {
         .runUntil(
             () -> nodesByName.values().stream().noneMatch(ManagedNode::awaitsStop),
             nodesByName.keySet().stream()
-                .map(context.database()::getStopTimeout)
+                .map(context.database()::computeMaximumStopDuration)
                 .max(Duration::compareTo)
                 .orElse(Duration.ZERO)
                 .plus(observer.getAbsenceTimeout()));

@@ -1,0 +1,200 @@
+package io.isoproof.agent.process;
+
+import io.isoproof.agent.os.ExitCodeReader;
+import io.isoproof.agent.os.Polling;
+import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.os.ProcessTree;
+import io.isoproof.agent.os.Signal;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Sends the signals of one stop. The server gets the stop signal once, and the whole timeout, while
+ * its wrapper is suspended and so can neither signal, restart nor reap it. The wrapper gets the
+ * signal afterwards, or with a timeout of its own if only it can stop the server. Not thread-safe.
+ */
+final class StopSignals {
+  enum WrapperState {
+    /** The root has exited on its own, or is no wrapper. */
+    UNSIGNALLED,
+    SIGNALLED_BEFORE_SERVER_EXIT,
+    SIGNALLED_AFTER_SERVER_EXIT,
+    SERVER_TIMED_OUT
+  }
+
+  /** How long a wrapper may take to react to its server's exit, or to the stop signal. */
+  private static final Duration WRAPPER_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The time that a wrapper has even if its server has used up the stop timeout. */
+  private static final Duration MINIMUM_WRAPPER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A shell that polls is briefly busy between its commands. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofMillis(100);
+
+  private static final Duration SUSPENSION_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final List<Signal> SHUTDOWN_SIGNALS =
+      List.of(Signal.HUP, Signal.INT, Signal.QUIT, Signal.USR1, Signal.USR2, Signal.TERM);
+
+  private final Incarnation incarnation;
+  private final ProcessTree tree;
+  private final Signal signal;
+  private final NodeProcesses processes;
+  private final Supplier<List<ProcessEntry>> serverFinder;
+  private final ExitCodeReader reader;
+  private final Duration timeout;
+  private long deadlineNanos;
+
+  StopSignals(
+      Incarnation incarnation,
+      NodeProcesses processes,
+      Supplier<List<ProcessEntry>> serverFinder,
+      ExitCodeReader reader,
+      Duration timeout) {
+    this.incarnation = incarnation;
+    this.processes = processes;
+    this.serverFinder = serverFinder;
+    this.reader = reader;
+    this.timeout = timeout;
+    tree = incarnation.tree();
+    signal = incarnation.stopSignal();
+    restartTimeout();
+  }
+
+  /** Returns the reading of {@link System#nanoTime} by which all processes must have exited. */
+  long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  WrapperState sendSignals() throws IOException {
+    List<ProcessEntry> servers = processes.wrappedServers();
+    if (processes.servers().isEmpty()) {
+      tree.signalRoot(signal);
+      return WrapperState.UNSIGNALLED;
+    }
+    if (servers.isEmpty()) {
+      return signalServers() ? WrapperState.UNSIGNALLED : WrapperState.SERVER_TIMED_OUT;
+    }
+    boolean hasHandler = processes.root().stream().anyMatch(root -> root.catchesSignal(signal));
+    if (hasHandler && servers.stream().allMatch(server -> server.ignoresSignal(signal))) {
+      ProcessTree.sendSignal(signal, servers); // It may use sigwait(3).
+      tree.signalRoot(signal);
+      return WrapperState.SIGNALLED_BEFORE_SERVER_EXIT;
+    }
+    boolean waitsOnlyForServers = suspendIdleParents();
+    if (signalServers()) {
+      return releaseWrapper(hasHandler, waitsOnlyForServers);
+    }
+    if (hasHandler && probeSignalTranslation()) {
+      restartTimeout();
+      return WrapperState.SIGNALLED_BEFORE_SERVER_EXIT;
+    }
+    return WrapperState.SERVER_TIMED_OUT;
+  }
+
+  private void restartTimeout() {
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+  }
+
+  /** Returns whether all have exited. A server's children are signalled only if they outlive it. */
+  private boolean signalServers() throws IOException {
+    List<ProcessEntry> topmost = NodeProcesses.selectTopmostProcesses(processes.servers());
+    for (List<ProcessEntry> group : List.of(topmost, processes.servers())) {
+      ProcessTree.sendSignal(signal, group);
+      if (!ProcessEntry.awaitExits(group, deadlineNanos)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether the wrappers wait for nothing but the servers. A busy parent is not suspended,
+   * because its server may need it, for example to relay output.
+   */
+  private boolean suspendIdleParents() throws IOException {
+    List<ProcessEntry> parents = processes.parents();
+    Polling.waitUntil(
+        IDLE_TIMEOUT, () -> parents.stream().allMatch(ProcessEntry::isWaitingForChild));
+    List<ProcessEntry> idle = parents.stream().filter(ProcessEntry::isWaitingForChild).toList();
+    suspendProcesses(idle);
+    // A wrapper that polls may have no other live child in one of the scans.
+    return idle.size() == parents.size()
+        && !processes.hasIndependentSibling()
+        && !NodeProcesses.classifyMembers(tree.pid(), processes.servers(), tree.findMembers())
+            .hasIndependentSibling();
+  }
+
+  private static void suspendProcesses(List<ProcessEntry> targets) throws IOException {
+    ProcessTree.sendSignal(Signal.STOP, targets);
+    Polling.waitUntil(
+        SUSPENSION_TIMEOUT, () -> targets.stream().allMatch(ProcessEntry::isSuspended));
+  }
+
+  /**
+   * Resumes the wrapper of servers that have exited. It first gets time to exit on its own if it
+   * may pass on a failure, or if a signal would not end the rest of its script either. Any other
+   * gets the signal before it resumes, because it would take the server's exit for a crash.
+   */
+  private WrapperState releaseWrapper(boolean hasHandler, boolean waitsOnlyForServers)
+      throws IOException {
+    List<Integer> codes = reader.readExitCodes(processes.wrappedServers());
+    boolean isClean =
+        codes.size() == processes.wrappedServers().size()
+            && codes.stream().allMatch(incarnation::isCleanExit);
+    long nowNanos = System.nanoTime();
+    long remainingNanos = Math.max(deadlineNanos - nowNanos, MINIMUM_WRAPPER_TIMEOUT.toNanos());
+    deadlineNanos = nowNanos + remainingNanos;
+    if (!processes.parents().isEmpty() && (!isClean || (hasHandler && waitsOnlyForServers))) {
+      tree.resume();
+      if (ProcessEntry.awaitExits(
+          processes.root(), nowNanos + Math.min(WRAPPER_TIMEOUT.toNanos(), remainingNanos / 2))) {
+        return WrapperState.UNSIGNALLED;
+      }
+    }
+    tree.signalRoot(signal);
+    tree.resume();
+    // A shell defers its trap while a server that it has restarted runs in the foreground.
+    ProcessTree.sendSignal(
+        signal,
+        serverFinder.get().stream()
+            .filter(server -> !NodeProcesses.containsPid(processes.members(), server.pid()))
+            .toList());
+    return WrapperState.SIGNALLED_AFTER_SERVER_EXIT;
+  }
+
+  /**
+   * Signals the wrapper of servers that have exceeded the timeout, and returns whether it sends
+   * them another signal than the stop signal. They are suspended meanwhile, so that it stays
+   * pending.
+   */
+  private boolean probeSignalTranslation() throws IOException {
+    List<ProcessEntry> servers = processes.wrappedServers();
+    suspendProcesses(servers);
+    tree.signalRoot(signal);
+    ProcessTree.sendSignal(Signal.CONT, processes.parents());
+    Polling.waitUntil(
+        WRAPPER_TIMEOUT,
+        () ->
+            !tree.isRootAlive()
+                || servers.stream().noneMatch(ProcessEntry::isAlive)
+                || !listPendingSignals().isEmpty());
+    List<Signal> pendingSignals = listPendingSignals();
+    if (pendingSignals.isEmpty() || pendingSignals.contains(signal)) {
+      return false;
+    }
+    tree.resume();
+    return true;
+  }
+
+  private List<Signal> listPendingSignals() {
+    return SHUTDOWN_SIGNALS.stream()
+        .filter(
+            candidate ->
+                processes.wrappedServers().stream()
+                    .anyMatch(server -> server.isAlive() && server.hasPendingSignal(candidate)))
+        .toList();
+  }
+}
