@@ -262,8 +262,8 @@ class CleanStopTest {
       value = "it cannot be told from a server that begins its shutdown on the translated signal",
       withExceptions = AssertionError.class)
   void slowServerUnderATranslatingWrapperExceedsTheTimeout() throws Exception {
-    String traps = "trap 'sleep 3; exit 0' TERM; trap : USR1";
-    assertThat(stopWrapper(TRANSLATING_WRAPPER, traps, Duration.ofSeconds(2)))
+    String traps = "trap 'sleep 3.2; exit 0' TERM; trap : USR1";
+    assertThat(stopWrapper(TRANSLATING_WRAPPER, traps, Duration.ofSeconds(3)))
         .isEqualTo(TIMED_OUT_STOP);
   }
 
@@ -328,23 +328,22 @@ class CleanStopTest {
 
   @Test
   void hungServerThatItsWrapperKillsDoesNotStopCleanly() throws Exception {
+    String script = "trap '' TERM; echo $$; exec sleep 600";
+    String wrapper = "trap 'kill -KILL $!; exit 0' TERM; bash -c \"$0\" & wait";
     assumeExitCodesInPidfds();
-    assertThat(stopServerThatItsWrapperKills())
+    assertThat(stopServer(List.of("bash", "-c", wrapper, script), false, Duration.ofSeconds(20)))
         .isEqualTo(new StopResult(false, OptionalInt.of(137)));
   }
 
   @Test
   @ExpectedToFail(
-      value = "before Linux 6.15, only a wrapper that reaps its server learns the code",
+      value = "before Linux 6.15, only the wrapper that reaps a server learns its code",
       withExceptions = AssertionError.class)
   void hungServerThatItsWrapperKillsDoesNotStopCleanlyWithoutPidfds() throws Exception {
     keepsPidfds = false;
-    assertThat(stopServerThatItsWrapperKills()).isNotEqualTo(CLEAN_STOP);
-  }
-
-  private StopResult stopServerThatItsWrapperKills() throws Exception {
     String wrapper = "trap 'kill -KILL $!; wait $!; exit 0' TERM; SERVER & wait";
-    return stopWrapper(wrapper, "trap '' TERM", Duration.ofSeconds(20));
+    assertThat(stopWrapper(wrapper, "trap '' TERM", Duration.ofSeconds(20)))
+        .isNotEqualTo(CLEAN_STOP);
   }
 
   @Test

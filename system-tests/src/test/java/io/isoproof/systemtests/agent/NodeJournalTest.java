@@ -7,10 +7,12 @@ import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.ExitCodeReader;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.protocol.AgentRequest;
@@ -263,8 +265,9 @@ class NodeJournalTest {
 
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void nodeThatHasOutlivedItsExitWatcherStopsLikeAService(
+  void nodeThatHasOutlivedItsExitWatcherStopsCleanly(
       Environment environment, @TempDir Path directory) throws Exception {
+    assumeTrue(ExitCodeReader.isSupportedByKernel(), "this test needs Linux 6.15");
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
       killProcess(findServer(agent).parentPid());
       agent.applyFault(1, new Fault.Restart(N1));
