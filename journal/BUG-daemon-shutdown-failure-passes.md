@@ -6,6 +6,8 @@
 
 **Cause.** `CleanStop` excused the wrapper's code without reading the daemon's.
 
-**Partial fix.** An abnormal code of a daemon removes that excuse. Before Linux 6.15, the code of a reaped daemon cannot be read.
+**Fix.** A daemon's code is judged like that of any server. Before Linux 6.15 it cannot be read, so `node-exits` is not checked. The same holds there for a node whose exit watcher was killed.
 
-**Test.** `CleanStopTest.trapReportsTheFailureOfItsDaemon`. `trapReportsTheFailureOfItsDaemonWithoutPidfds` is expected to fail.
+**Cost.** Before Linux 6.15, such runs exit with 2 instead of 0. A daemon can be declared as a service instead.
+
+**Test.** `CleanStopTest`: `trapReportsTheFailureOfItsDaemon`, its variant `WithoutPidfds`, and `failedStopIsNotCleanWithoutAnExitWatcherOrPidfds`.

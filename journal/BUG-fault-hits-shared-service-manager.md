@@ -8,6 +8,6 @@
 
 **Fix.** The service's oldest marked ancestor is no member if it is in another process group than the service. A wrapper script shares the group, and stays a member.
 
-**Remaining limit.** If another service of that manager inherits the marker and leaves a daemon, that daemon counts for the node that launched the manager.
+**Remaining limit.** If another service of that manager inherits the marker and leaves a daemon, that daemon counts for the node that launched the manager. It has the same marker as that node's own daemons, and neither has a parent or a session that tells them apart, so excluding it would let those escape a crash. Starting the manager before the run avoids it. `killExcludesADaemonOfAnotherServiceOfTheManager` is expected to fail.
 
 **Test.** `DaemonMembershipTest.killExcludesTheManagerOfAServiceAndItsOtherServices`. `killReachesTheWrapperOfAServiceAndItsOtherChildren` is its control.

@@ -6,8 +6,6 @@
 
 **Cause.** `CleanStop` signalled a wrapper with a handler after half of the timeout, in case only that handler stops the server. The wrapper exited, and the orphaned server's exit code was lost.
 
-**Fix.** Before the signal, `ExitCodeReader` opens a pidfd of the server. Since Linux 6.15 that keeps the exit code, whichever process reaps the server.
+**Fix.** The wrapper [stays suspended](stop-rule.md) for the whole timeout, so the code is read from the zombie on every kernel.
 
-**Partial fix for earlier kernels.** Half of the timeout now applies only to a server that ignores the signal. Any other server gets 90%. The last 10% remain for a server that handles the signal without exiting, and that its wrapper stops in another way: the agent cannot tell it from a slow one. A server that exits in the last 10% still makes the run `unknown`, unless its wrapper waits for it and exits with 0.
-
-**Test.** `WrapperTrapTest.slowShutdownUnderATrapKeepsItsExitCode`. `CleanStopTest.serverThatExitsJustBeforeTheTimeoutStopsCleanly` covers the last 10%. Its variant `WithoutPidfds` is expected to fail.
+**Test.** `WrapperTrapTest.slowShutdownUnderATrapKeepsItsExitCode` and `CleanStopTest.serverThatExitsJustBeforeTheTimeoutStopsCleanlyWithoutPidfds`.

@@ -6,8 +6,8 @@
 
 **Cause.** The wrapper got the signal only after 90% of the timeout, so that its exit would not lose the server's code.
 
-**Fix.** Since Linux 6.15 that code [cannot be lost](BUG-slow-stop-under-trap-wrapper-is-unknown.md), so there the wrapper gets the signal after half of the timeout.
+**Fix.** The wrapper of a server that ignores the signal gets it at once. Otherwise it gets it after the timeout, while the server is suspended. If another signal then becomes pending for the server, the timeout starts again.
 
-**Test.** `CleanStopTest.serverThatOnlyItsWrapperCanStopGetsHalfOfTheTimeout`.
+**Test.** `CleanStopTest`: `serverThatOnlyItsWrapperCanStopGetsTheWholeTimeout`, with the control `serverThatHangsAfterATranslatedSignalExceedsTheTimeout`.
 
-**Open.** Such a server fails if it needs more than that half, or more than a tenth on an older kernel. The agent cannot tell it from a slow one, so counting the timeout from the wrapper's signal would let slow stops pass. A longer stop timeout avoids it. `serverThatOnlyItsWrapperCanStopGetsTheWholeTimeout` is expected to fail.
+**Cost.** Such a stop takes longer than the timeout. [Cases 3 and 4](stop-rule.md#cases-that-look-the-same-from-outside) are new: `slowServerUnderATranslatingWrapperExceedsTheTimeout` and `serverThatItsWrapperStopsWithoutASignalStopsCleanly` are expected to fail.

@@ -4,8 +4,8 @@
 
 **How it shows.** A trap kills its hung server with SIGKILL and exits with 0. Or a polling wrapper's trap exits with 1 after a failed step. Both runs exit with 0.
 
-**Cause.** `CleanStop` excuses a signal that a wrapper may send, and the code of a `kill` whose server has exited.
+**Cause.** `CleanStop` excused a signal that a wrapper may send, and the code of a `kill` whose server has exited.
 
-**No fix.** Correct wrappers have the same exit codes, so judging these [fails correct databases](BUG-monitoring-wrapper-fails-clean-stop.md).
+**Partial fix.** A server's code always counts, and a server that does not ignore the signal has timed out before its wrapper can kill it. [Cases 2 and 5](stop-rule.md#cases-that-look-the-same-from-outside) remain.
 
-**Test.** `CleanStopTest.hungServerThatItsWrapperKillsDoesNotStopCleanly` and `failedStepOfAPollingWrapperHasItsExitCode` are expected to fail.
+**Test.** `CleanStopTest.hungServerThatItsWrapperKillsDoesNotStopCleanly`. Its variant `WithoutPidfds` and `failedStepOfAPollingWrapperHasItsExitCode` are expected to fail.

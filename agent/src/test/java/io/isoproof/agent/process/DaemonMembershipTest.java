@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DaemonMembershipTest {
   /** The daemon is older than whatever follows the script. */
@@ -76,6 +77,29 @@ class DaemonMembershipTest {
       assertThat(List.of(manager, otherService)).allMatch(ProcessEntry::isAlive);
     } finally {
       ProcessTree.killProcesses(List.of(manager, otherService));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the daemons of all the manager's services have the same marker, and no parent",
+      withExceptions = AssertionError.class)
+  void killExcludesADaemonOfAnotherServiceOfTheManager() throws IOException {
+    Files.writeString(
+        directory.resolve("manager.sh"),
+        """
+        setsid --wait sh -c 'setsid sleep 600 & echo $! > other.pid'
+        setsid sh -c 'echo $$ > pid; exec sleep 600' &
+        wait
+        """);
+    ProcessTree service = startService("setsid --fork sh manager.sh");
+    ProcessEntry otherDaemon = findProcess("other.pid");
+    try {
+      service.kill();
+
+      assertThat(otherDaemon.isAlive()).isTrue();
+    } finally {
+      ProcessTree.killProcesses(List.of(otherDaemon));
     }
   }
 
