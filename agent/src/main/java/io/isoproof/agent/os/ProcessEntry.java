@@ -85,6 +85,16 @@ public record ProcessEntry(
     return input.startsWith("pipe:") && input.equals(writer.readDescriptorLink("1"));
   }
 
+  /** Returns whether {@code child} writes to a pipe of this process that it did not inherit. */
+  public boolean capturesOutputOf(ProcessEntry child) {
+    return Stream.of("1", "2")
+        .map(child::readDescriptorLink)
+        .filter(link -> link.startsWith("pipe:"))
+        .filter(
+            link -> !link.equals(readDescriptorLink("1")) && !link.equals(readDescriptorLink("2")))
+        .anyMatch(link -> hasOpenFile(Set.of(link)));
+  }
+
   private String readDescriptorLink(String descriptor) {
     try {
       return Files.readSymbolicLink(new File(PROC, pid + "/fd/" + descriptor).toPath()).toString();

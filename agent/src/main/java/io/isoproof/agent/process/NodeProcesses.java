@@ -71,6 +71,11 @@ record NodeProcesses(
         .toList();
   }
 
+  boolean hasRelayingParent() {
+    return parents.stream()
+        .anyMatch(parent -> wrappedServers.stream().anyMatch(parent::capturesOutputOf));
+  }
+
   /** Ignores the later commands of a pipeline, which exit with the first. */
   boolean hasIndependentSibling() {
     return siblings.stream()

@@ -83,9 +83,11 @@ final class StopSignals {
       tree.signalRoot(signal);
       return WrapperState.SIGNALLED_BEFORE_SERVER_EXIT;
     }
-    boolean waitsOnlyForServers = suspendIdleParents();
+    boolean areParentsIdle = suspendIdleParents();
+    boolean hasWorkLeft =
+        hasHandler ? areParentsIdle && !hasIndependentSibling() : processes.hasRelayingParent();
     if (signalServers()) {
-      return releaseWrapper(hasHandler, waitsOnlyForServers);
+      return releaseWrapper(hasWorkLeft);
     }
     if (hasHandler && probeSignalTranslation()) {
       restartTimeout();
@@ -111,8 +113,8 @@ final class StopSignals {
   }
 
   /**
-   * Returns whether the wrappers wait for nothing but the servers. A busy parent is not suspended,
-   * because its server may need it, for example to relay output.
+   * Returns whether all were idle. A busy parent is not suspended, because its server may need it,
+   * for example to relay output.
    */
   private boolean suspendIdleParents() throws IOException {
     List<ProcessEntry> parents = processes.parents();
@@ -120,10 +122,13 @@ final class StopSignals {
         IDLE_TIMEOUT, () -> parents.stream().allMatch(ProcessEntry::isWaitingForChild));
     List<ProcessEntry> idle = parents.stream().filter(ProcessEntry::isWaitingForChild).toList();
     suspendProcesses(idle);
+    return idle.size() == parents.size();
+  }
+
+  private boolean hasIndependentSibling() {
     // A wrapper that polls may have no other live child in one of the scans.
-    return idle.size() == parents.size()
-        && !processes.hasIndependentSibling()
-        && !NodeProcesses.classifyMembers(tree.pid(), processes.servers(), tree.findMembers())
+    return processes.hasIndependentSibling()
+        || NodeProcesses.classifyMembers(tree.pid(), processes.servers(), tree.findMembers())
             .hasIndependentSibling();
   }
 
@@ -135,11 +140,13 @@ final class StopSignals {
 
   /**
    * Resumes the wrapper of servers that have exited. It first gets time to exit on its own if it
-   * may pass on a failure, or if a signal would not end the rest of its script either. Any other
-   * gets the signal before it resumes, because it would take the server's exit for a crash.
+   * may pass on a failure, or has work left. Any other gets the signal before it resumes, because
+   * it would take the server's exit for a crash.
+   *
+   * @param hasWorkLeft whether the wrapper is expected to finish its script or relay the last
+   *     output
    */
-  private WrapperState releaseWrapper(boolean hasHandler, boolean waitsOnlyForServers)
-      throws IOException {
+  private WrapperState releaseWrapper(boolean hasWorkLeft) throws IOException {
     List<Integer> codes = reader.readExitCodes(processes.wrappedServers());
     boolean isClean =
         codes.size() == processes.wrappedServers().size()
@@ -147,7 +154,7 @@ final class StopSignals {
     long nowNanos = System.nanoTime();
     long remainingNanos = Math.max(deadlineNanos - nowNanos, MINIMUM_WRAPPER_TIMEOUT.toNanos());
     deadlineNanos = nowNanos + remainingNanos;
-    if (!processes.parents().isEmpty() && (!isClean || (hasHandler && waitsOnlyForServers))) {
+    if (!processes.parents().isEmpty() && (!isClean || hasWorkLeft)) {
       tree.resume();
       if (ProcessEntry.awaitExits(
           processes.root(), nowNanos + Math.min(WRAPPER_TIMEOUT.toNanos(), remainingNanos / 2))) {

@@ -280,6 +280,22 @@ class CleanStopTest {
   }
 
   @Test
+  void wrapperThatRelaysOutputWritesTheLastLines() throws Exception {
+    String wrapper =
+        """
+        import subprocess, sys, time
+        output = subprocess.run(["bash", "-c", sys.argv[1]], stderr=subprocess.PIPE).stderr
+        time.sleep(0.5)
+        open(sys.argv[2], "wb").write(output)
+        """;
+    String script = "trap 'echo stopped >&2; exit 0' TERM; echo $$; while :; do sleep 0.1; done";
+    Path output = directory.resolve("output");
+    List<String> command = List.of("python3", "-c", wrapper, script, output.toString());
+    assertThat(stopServer(command, false, Duration.ofSeconds(20))).isEqualTo(CLEAN_STOP);
+    assertThat(output).hasContent("stopped");
+  }
+
+  @Test
   void wrapperOfAPipelineExitsOnItsOwn() throws Exception {
     assertThat(stopWrapper("trap 'exit 0' TERM; SERVER | cat; exit 3"))
         .isEqualTo(new StopResult(false, OptionalInt.of(3)));
