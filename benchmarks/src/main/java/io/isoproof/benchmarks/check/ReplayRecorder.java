@@ -78,6 +78,7 @@ final class ReplayRecorder implements ConnectionHandler, AutoCloseable {
                 false,
                 0,
                 StreamCounts.copyOf(lengths),
+                StreamCounts.EMPTY,
                 StreamCounts.EMPTY);
     ByteBuf frame = connection.getChannel().alloc().ioBuffer();
     MessageCodec.encode(reply, frame);
