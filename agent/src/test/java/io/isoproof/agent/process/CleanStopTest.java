@@ -272,11 +272,10 @@ class CleanStopTest {
       value = "it cannot be told from a server that is too slow",
       withExceptions = AssertionError.class)
   void serverThatItsWrapperStopsWithoutASignalStopsCleanly() throws Exception {
-    String wrapper = "trap 'touch %s; exit 0' TERM; SERVER & wait";
     Path file = directory.resolve("stop");
+    String wrapper = "trap 'touch %s; exit 0' TERM; SERVER & wait".formatted(file);
     String traps = "trap 'until test -e %s; do sleep 0.01; done; exit 0' TERM".formatted(file);
-    assertThat(stopWrapper(wrapper.formatted(file), traps, Duration.ofSeconds(1)))
-        .isEqualTo(CLEAN_STOP);
+    assertThat(stopWrapper(wrapper, traps, Duration.ofSeconds(1))).isEqualTo(CLEAN_STOP);
   }
 
   @Test
