@@ -147,9 +147,7 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
             && duration.actualMillis()
                 >= (truth.failures.isEmpty()
                         ? actualMillis
-                        : Math.min(
-                            actualMillis - run.clockPauseMillis,
-                            truth.observer.lastPlanCommitMillis))
+                        : Math.min(actualMillis - run.clockPauseMillis, measureCommittingMillis()))
                     - ExpectedCoverage.TOLERANCE_MILLIS
             && Certainty.of(
                     run.isStoppedByUser()
@@ -160,6 +158,13 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         "the workload ran for %d ms, unlike in %s",
         actualMillis,
         duration);
+  }
+
+  /** Returns for how much of the plan the busiest worker process committed. */
+  private long measureCommittingMillis() {
+    return truth.observer.planCommitsByWorker.values().stream()
+        .mapToLong(commits -> commits.measureMillis(0, run.configuration.duration().toMillis()))
+        .reduce(0, Math::max);
   }
 
   private void checkConvergence(List<HealthCheck> checks) {

@@ -268,18 +268,14 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
         skip);
   }
 
-  /** A coordinator that is cut off at {@code dueMillis} has seen no recovery since that began. */
+  /** Returns the start of the time without a coordinator just before {@code dueMillis}, if any. */
   private long findLastCheckMillis(long dueMillis) {
-    return truth.failures.stream()
-        .filter(
-            failure ->
-                truth.disturbsCoordinator(failure) && failure.kind() == FailureKind.PARTITION)
-        .filter(
-            failure ->
-                truth.getEndMillis(failure) >= dueMillis
-                    && !truth.observer.coordinated.containsAny(dueMillis, dueMillis))
-        .mapToLong(InjectedFailure::startMillis)
-        .reduce(dueMillis, Math::min);
+    long millis = dueMillis;
+    while (millis > 0
+        && !truth.observer.coordinated.containsAll(millis - TOLERANCE_MILLIS, millis)) {
+      millis -= SimulatedFleet.TICK_MILLIS;
+    }
+    return millis;
   }
 
   /** If a coordinator's machine cannot reach the node, its agent may be the first to try next. */

@@ -61,9 +61,6 @@ final class RunObserver {
 
   long firstRecordMillis = -1;
 
-  /** The plan's latest time at which a worker process committed, on its own clock. */
-  long lastPlanCommitMillis;
-
   /** When each cluster first finished its sweep. */
   final Map<Integer, Long> firstSweptMillisByCluster = new HashMap<>();
 
@@ -148,7 +145,7 @@ final class RunObserver {
   /** Takes a commit's time on the clock of its worker, which a pause of the plan does not stop. */
   void observePlanCommit(SimulatedWorker worker, long workloadMillis) {
     planCommitsByWorker.computeIfAbsent(worker, _ -> new TickSet()).addSample(workloadMillis, true);
-    lastPlanCommitMillis = Math.max(lastPlanCommitMillis, workloadMillis);
+
     TickSet commits = getSamples(worker.database).planCommits();
     commits.addSample(workloadMillis, true);
     commits.addSample(
