@@ -10,6 +10,9 @@
 
 A history also maps its segment files, up to 16,384 in a process, and reads a mapping only if its file has been deleted. That needs no file descriptor and no resident memory.
 
-**Remaining limit.** A segment that is overwritten or truncated after its rows were read, or is deleted and beyond that count, still ends the command with 254. A second attempt succeeds. Other copies order the rows differently, and keeping the first order would cost memory for each batch. `readsTheSameRowsFromOtherCopiesAfterTheSegmentIsOverwritten` is expected to fail.
+If a segment is overwritten or truncated after its rows were read, it is rebuilt from the other copies. They interleave the streams differently, so `BatchOrders` saves each segment's order at its first read.
+If no copy has some of its rows by then, the command still ends with 254, and a second attempt reports the gap.
 
-**Test.** `RunHistoryTest.readsTheSameRowsAfterARecorderHasRenamedTheSegmentAsDamaged`, `readsTheSameRowsAfterTheSegmentIsDeleted` and `findsNoGapIfRecordersStoreBatchesDuringTheScan`.
+**Cost.** One or two bytes for each batch, in a temporary file after the first 16 MiB, and one more read of each segment's row section.
+
+**Test.** `RunHistoryTest.readsTheSameRowsAfterARecorderHasRenamedTheSegmentAsDamaged`, `readsTheSameRowsAfterTheSegmentIsDeleted`, `readsTheSameRowsFromOtherCopiesAfterTheSegmentIsOverwritten` and `findsNoGapIfRecordersStoreBatchesDuringTheScan`.

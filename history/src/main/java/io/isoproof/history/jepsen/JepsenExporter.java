@@ -1,6 +1,7 @@
 package io.isoproof.history.jepsen;
 
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.PossibleLoss;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
@@ -82,8 +83,8 @@ public final class JepsenExporter {
     List<Marker> markers = new ArrayList<>();
     history.getGaps().forEach(gap -> markers.add(new Marker("gap", gap.description())));
     controlRecords.forEach(json -> markers.add(new Marker(OperationParser.RECORD_FUNCTION, json)));
-    if (history.hasMissingIndexes()) {
-      markers.add(new Marker(OperationParser.SPARSE_FUNCTION, "The original lacks some indexes."));
+    if (PossibleLoss.findReason(history).isPresent()) {
+      markers.add(new Marker(OperationParser.SPARSE_FUNCTION, "The original may lack some operations."));
     }
     return markers;
   }

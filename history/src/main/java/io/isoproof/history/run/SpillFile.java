@@ -1,6 +1,7 @@
 package io.isoproof.history.run;
 
 import io.isoproof.history.segment.Segment;
+import io.isoproof.history.segment.SegmentBytes;
 import io.isoproof.history.storage.ScratchSpace;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -45,14 +46,14 @@ final class SpillFile implements AutoCloseable {
   }
 
   synchronized Segment storeSegment(byte[] contents) {
-    Segment segment = storeContents(contents);
+    Segment segment = new Segment(storeBytes(contents), contents.length);
     rangeCount += segment.getSummary().ranges().size();
     try {
       return rangeCount <= MAX_HEAP_RANGE_COUNT
           ? segment
           : segment.offloadStreamTable(this::allocateTableMemory);
     } catch (UncheckedIOException _) {
-      // The disk is full, which storeContents tolerates only for a bounded number of segments.
+      // The disk is full, which storeBytes tolerates only for a bounded number of segments.
       return segment;
     }
   }
@@ -67,22 +68,21 @@ final class SpillFile implements AutoCloseable {
     return memory;
   }
 
-  private Segment storeContents(byte[] contents) {
+  synchronized SegmentBytes storeBytes(byte[] contents) {
     byteCount += contents.length;
     if (byteCount <= MAX_HEAP_BYTES) {
-      return Segment.ofArray(contents);
+      return SegmentBytes.ofArray(contents);
     }
     try {
       RandomAccessFile output = getFile();
       long base = output.length();
       output.seek(base);
       output.write(contents);
-      return new Segment(
-          (offset, target, length) -> readBytes(base + offset, target, length), contents.length);
+      return (offset, target, length) -> readBytes(base + offset, target, length);
     } catch (IOException exception) {
       unwrittenByteCount += contents.length;
       if (unwrittenByteCount <= MAX_UNWRITTEN_BYTES) {
-        return Segment.ofArray(contents);
+        return SegmentBytes.ofArray(contents);
       }
       throw new UncheckedIOException("cannot write a temporary file in " + directory, exception);
     }

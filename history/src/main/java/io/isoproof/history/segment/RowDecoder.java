@@ -78,6 +78,17 @@ public final class RowDecoder {
     return rows;
   }
 
+  /**
+   * Returns the stream index of each batch, without decoding the rows.
+   *
+   * @throws HistoryFormatException if the segment is corrupt
+   */
+  public static long[] readBatchStreams(Segment segment) {
+    ColumnReader columns = segment.readSection(Section.ROWS);
+    List.of("micro-operation count", "key count", "element count").forEach(columns::readCount);
+    return columns.readColumn(columns.readCount("batch count"));
+  }
+
   private void decodeSections(Segment segment, TransactionBlock target, Selection selection) {
     sectionBuffer = ByteArrays.grow(sectionBuffer, segment.getLength(), 0);
     for (Section section : Section.values()) {

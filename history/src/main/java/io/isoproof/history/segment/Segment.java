@@ -115,8 +115,7 @@ public final class Segment {
   }
 
   public static Segment ofArray(byte[] contents) {
-    return new Segment(
-        (offset, target, length) -> System.arraycopy(contents, offset, target, 0, length),
+    return new Segment(SegmentBytes.ofArray(contents),
         contents.length);
   }
 

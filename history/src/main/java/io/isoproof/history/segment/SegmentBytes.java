@@ -7,4 +7,8 @@ import java.io.IOException;
 public interface SegmentBytes {
   /** Copies {@code length} bytes from {@code offset} to the start of {@code target}. */
   void readBytes(int offset, byte[] target, int length) throws IOException;
+
+  static SegmentBytes ofArray(byte[] contents) {
+    return (offset, target, length) -> System.arraycopy(contents, offset, target, 0, length);
+  }
 }

@@ -172,9 +172,6 @@ class RunHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "other copies order the rows differently, and the first order is not kept",
-      withExceptions = UncheckedIOException.class)
   void readsTheSameRowsFromOtherCopiesAfterTheSegmentIsOverwritten() throws IOException {
     Path copy = RunFiles.writeSealedRun(directory, batches, 1).getFirst();
 
