@@ -22,7 +22,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Runs in which a recorder was replaced while another may have had an old disk. */
 class PossibleLossTest {
   @ParameterizedTest
-  @CsvSource({"false, rx19, INVALID", "true, rx19, UNKNOWN", "true, rx1, VALID", "true, rx11, INVALID"})
+  @CsvSource({
+    "false, rx19, INVALID",
+    "true, rx19, UNKNOWN",
+    "true, rx1, VALID",
+    "true, rx11, INVALID"
+  })
   void unverifiedDisksWithholdOnlyGarbageReads(
       boolean unverifiedDisks, String read, Verdict expected, @TempDir Path directory)
       throws IOException {

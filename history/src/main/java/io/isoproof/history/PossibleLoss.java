@@ -15,17 +15,17 @@ public final class PossibleLoss {
 
   private PossibleLoss() {}
 
-  /** Returns why {@code history} may lack an element's writer, as a clause without a period. */
+  /** Returns why {@code history} may lack an element's writer, as a sentence. */
   public static Optional<String> findReason(HistorySource history) {
     if (history.hasMissingIndexes()) {
       return Optional.of(
-          "the history lacks some indexes, so its writer may have been removed; if none was,"
-              + " renumber the operations from 0");
+          "The history lacks some indexes, so its writer may have been removed; if none was,"
+              + " renumber the operations from 0.");
     }
     return history.getControlRecords().stream().anyMatch(PossibleLoss::hasUnverifiedDisks)
         ? Optional.of(
-            "a recorder was replaced while another may have had an old disk, so its writer may"
-                + " have been lost")
+            "A recorder was replaced while another may have had an old disk, so its writer may"
+                + " have been lost.")
         : Optional.empty();
   }
 

@@ -84,7 +84,8 @@ public final class JepsenExporter {
     history.getGaps().forEach(gap -> markers.add(new Marker("gap", gap.description())));
     controlRecords.forEach(json -> markers.add(new Marker(OperationParser.RECORD_FUNCTION, json)));
     if (PossibleLoss.findReason(history).isPresent()) {
-      markers.add(new Marker(OperationParser.SPARSE_FUNCTION, "The original may lack some operations."));
+      markers.add(
+          new Marker(OperationParser.SPARSE_FUNCTION, "The original may lack some operations."));
     }
     return markers;
   }

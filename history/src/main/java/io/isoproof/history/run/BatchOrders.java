@@ -69,7 +69,8 @@ final class BatchOrders implements AutoCloseable {
     List<StreamRange> ranges = segment.getSummary().ranges();
     Map<Integer, ArrayDeque<Batch>> batchesByStream =
         Segments.decode(segment).stream()
-            .collect(Collectors.groupingBy(Batch::stream, Collectors.toCollection(ArrayDeque::new)));
+            .collect(
+                Collectors.groupingBy(Batch::stream, Collectors.toCollection(ArrayDeque::new)));
     List<Batch> batches = new ArrayList<>();
     ByteReader reader = new ByteReader(streamIndexes, 0, length);
     while (reader.getRemaining() > 0) {

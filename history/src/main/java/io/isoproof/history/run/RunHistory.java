@@ -52,6 +52,7 @@ public final class RunHistory extends BlockHistory {
               + " not present, so the end of any stream may be missing.");
 
   private final RunCopies copies;
+  private final BatchOrders batchOrders;
   private final Duration stallTimeout;
 
   private final BlockPlanner planner = new BlockPlanner(spillFile, gaps);
@@ -63,7 +64,9 @@ public final class RunHistory extends BlockHistory {
   private volatile ImportMetadata importMetadata = ImportMetadata.NONE;
 
   private RunHistory(Path runDirectory, Duration stallTimeout) {
-    super(Path.of(System.getProperty("java.io.tmpdir")));
+    Path scratchDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+    super(scratchDirectory);
+    batchOrders = new BatchOrders(scratchDirectory);
     copies = new RunCopies(runDirectory, gaps);
     this.stallTimeout = stallTimeout;
   }
@@ -173,6 +176,7 @@ public final class RunHistory extends BlockHistory {
   @Override
   public void close() {
     super.close();
+    batchOrders.close();
     if (retainedFiles.scope().isAlive()) {
       retainedFiles.close();
       MAPPING_PERMITS.release(retainedFileCount);
@@ -228,14 +232,16 @@ public final class RunHistory extends BlockHistory {
   }
 
   private List<StoredBlock> createBlocks(List<Segment> segments) {
-    // Other copies order the rows differently, so they cannot replace a file that has been read.
+    // A file that is deleted during the check may be the only copy.
     for (Segment segment : segments) {
       if (MAPPING_PERMITS.tryAcquire()) {
         retainedFileCount++;
         segment.retainFile(retainedFiles);
       }
     }
-    return segments.stream().map(segment -> new StoredBlock(segment, this::repairSegment)).toList();
+    return segments.stream()
+        .map(segment -> new StoredBlock(segment, this::repairSegment, batchOrders::saveOrder))
+        .toList();
   }
 
   private Segment repairSegment(Segment damaged, HistoryFormatException cause) {

@@ -13,23 +13,34 @@ import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One planned segment, which is rebuilt from other copies if it proves corrupt. Thread-safe. */
 final class StoredBlock {
   private final Segment original;
   private final BiFunction<Segment, HistoryFormatException, Segment> repair;
+  private final Function<Segment, UnaryOperator<Segment>> saveOrder;
   private @Nullable Segment repaired;
 
   /** The segment whose row order readers have seen. A rebuilt segment has another order. */
   private volatile @Nullable Segment rowSource;
 
+  /** Gives a rebuilt segment the row order of {@code original}, once readers have seen that. */
+  private UnaryOperator<Segment> restoreOrder = UnaryOperator.identity();
+
   /** Three neighboring blocks need the same samples at about the same time. */
   private final List<WeakReference<BlockSamples>> recentSamples = new ArrayList<>(1);
 
-  StoredBlock(Segment original, BiFunction<Segment, HistoryFormatException, Segment> repair) {
+  /** Creates a block. {@code saveOrder} has the contract of {@link BatchOrders#saveOrder}. */
+  StoredBlock(
+      Segment original,
+      BiFunction<Segment, HistoryFormatException, Segment> repair,
+      Function<Segment, UnaryOperator<Segment>> saveOrder) {
+    this.saveOrder = saveOrder;
     this.original = original;
     this.repair = repair;
   }
@@ -80,24 +91,46 @@ final class StoredBlock {
         && readSection(Segment::readClockSamples).getSamples(streamIndex).contains(sample);
   }
 
-  /** Applies a reader of rows, always to the same segment. It may find fewer rows than planned. */
+  /**
+   * Applies a reader of rows, always in the same row order. It may find fewer rows than planned.
+   */
   <T> T readRows(Function<Segment, T> reader) {
     Segment source = rowSource;
     if (source == null) {
       return readSection(
           segment -> {
             T result = reader.apply(segment);
-            rowSource = segment;
+            selectRowSource(segment);
             return result;
           });
     }
     try {
       return reader.apply(source);
-    } catch (HistoryFormatException exception) {
-      throw new UncheckedIOException(
-          new IOException(
-              "a segment file changed after it was read; run the check again", exception));
+    } catch (HistoryFormatException damage) {
+      return reader.apply(replaceRowSource(source, damage));
     }
+  }
+
+  private synchronized void selectRowSource(Segment segment) {
+    if (rowSource == null) {
+      if (segment.equals(original)) {
+        restoreOrder = saveOrder.apply(original);
+      }
+      rowSource = segment;
+    }
+  }
+
+  /** Returns the rows of {@code damaged} from other copies, unless those lack some. */
+  private synchronized Segment replaceRowSource(Segment damaged, HistoryFormatException damage) {
+    if (!damaged.equals(original)
+        || getRepairedSegment(damage).getSummary().rowCount() < getSummary().rowCount()) {
+      throw new UncheckedIOException(
+          new IOException("a segment file changed after it was read; run the check again", damage));
+    }
+    if (original.equals(rowSource)) {
+      rowSource = restoreOrder.apply(getRepairedSegment(damage));
+    }
+    return Objects.requireNonNull(rowSource);
   }
 
   private synchronized Segment getRepairedSegment(HistoryFormatException damage) {

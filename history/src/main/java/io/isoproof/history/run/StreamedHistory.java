@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,9 @@ public final class StreamedHistory extends BlockHistory {
       if (chunk.segment().length > 0) {
         added.add(
             new StoredBlock(
-                spillFile.storeSegment(chunk.segment()), StreamedHistory::rejectDamage));
+                spillFile.storeSegment(chunk.segment()),
+                StreamedHistory::rejectDamage,
+                _ -> UnaryOperator.identity()));
       }
     }
     if (!added.isEmpty() && !isComplete()) {

@@ -115,8 +115,7 @@ public final class Segment {
   }
 
   public static Segment ofArray(byte[] contents) {
-    return new Segment(SegmentBytes.ofArray(contents),
-        contents.length);
+    return new Segment(SegmentBytes.ofArray(contents), contents.length);
   }
 
   /** Opens a segment file. No file descriptor stays open between reads. */

@@ -27,7 +27,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunHistoryTest {
   private final SimulatedRun run = SimulatedRun.createShortRun(1);
@@ -132,12 +131,14 @@ class RunHistoryTest {
   }
 
   @Test
-  void failsRatherThanRenumberRowsWhenASegmentChangesAfterItWasRead() throws IOException {
-    Path copy = RunFiles.writeSealedRun(directory, batches, 1).getFirst();
+  void failsRatherThanRenumberRowsWhenEveryCopyChangesAfterItWasRead() throws IOException {
+    List<Path> copies = RunFiles.writeSealedRun(directory, batches, 1);
 
     try (RunHistory history = RunHistory.open(directory)) {
       history.readBlock(0, new TransactionBlock());
-      Files.write(RunFiles.listDataFiles(copy).getFirst(), new byte[0]);
+      for (Path copy : copies) {
+        Files.write(RunFiles.listDataFiles(copy).getFirst(), new byte[0]);
+      }
 
       assertThatThrownBy(() -> history.readTransactions(0))
           .isInstanceOf(UncheckedIOException.class)

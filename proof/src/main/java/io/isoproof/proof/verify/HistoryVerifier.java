@@ -6,6 +6,7 @@ import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.PossibleLoss;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.proof.Claim;
@@ -150,11 +151,13 @@ public final class HistoryVerifier {
         (_, operation) ->
             operation instanceof MicroOperation.Append append
                 && history.formatElement(append.value()).equals(element));
+    Optional<String> lossReason = PossibleLoss.findReason(history);
     requireThat(
-        !history.hasMissingIndexes(),
-        "the history lacks some indexes, whose operations may append element %s to key %s",
+        lossReason.isEmpty(),
+        "element %s of key %s may have had a writer. %s",
         element,
-        key);
+        key,
+        lossReason.orElse(""));
   }
 
   private void confirmAbsentFromSweep(String key, String element) {
