@@ -10,6 +10,7 @@ import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.launch.FleetMaintenance;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.TestFileParser;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
@@ -155,7 +156,14 @@ final class HealCommand implements Callable<Integer> {
     files.requestFinish();
     Optional<RunStatus> earlierStatus = files.readStatus();
     int exitCode = RunLauncher.launchRun(files, localOptions);
-    if (exitCode == ExitCode.BAD_INPUT && earlierStatus.isPresent() && files.needsHeal()) {
+    boolean wasInvalid =
+        earlierStatus
+            .map(RunStatus::outcome)
+            .filter(outcome -> outcome.kind() == RunOutcome.Kind.INVALID)
+            .isPresent();
+    if ((exitCode == ExitCode.BAD_INPUT || (exitCode == ExitCode.UNKNOWN && wasInvalid))
+        && earlierStatus.isPresent()
+        && files.needsHeal()) {
       files.writeStatus(earlierStatus.get()); // It has the open faults, and any proven anomaly.
     }
     if (exitCode == ExitCode.UNKNOWN && files.lacksSealedHistory()) {

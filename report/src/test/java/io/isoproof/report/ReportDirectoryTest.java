@@ -13,6 +13,7 @@ import io.isoproof.checker.Verdict;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.proof.verify.ProofVerifier;
+import io.isoproof.report.output.FetchedResults;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.log.ConvergenceSampled;
 import io.isoproof.run.schedule.FaultKind;
@@ -257,6 +258,24 @@ class ReportDirectoryTest {
     assertThat(directory.resolve("proofs")).isEmptyDirectory();
     assertThat(readJson("earlier-reports/1/proofs/G-single-item-1.json")).isEqualTo(proof);
     assertThat(readJson("earlier-reports/1/results.json").get("valid?")).hasToString("false");
+  }
+
+  @Test
+  void fetchedReportWithoutAVerdictDoesNotReplaceOneWithAProof() throws IOException {
+    Files.createDirectory(directory.resolve("recorders"));
+    new RunFixture().addTransactions(READ_SKEW).addGap().writeReport(directory);
+    JsonNode results = readJson("results.json");
+    JsonNode proof = readJson("proofs/G-single-item-1.json");
+    FetchedResults fetched = new FetchedResults(directory);
+
+    new RunFixture().addTransactions(SERIAL).addGap().writeReport(fetched.createStagingDirectory());
+    assertThat(fetched.installResults(false)).isTrue();
+    assertThat(readJson("results.json")).isEqualTo(results);
+
+    new RunFixture().addTransactions(SERIAL).writeReport(fetched.createStagingDirectory());
+    assertThat(fetched.installResults(false)).isFalse();
+    assertThat(readJson("results.json")).isNotEqualTo(results);
+    assertThat(readJson("earlier-reports/1/proofs/G-single-item-1.json")).isEqualTo(proof);
   }
 
   @Test

@@ -3,13 +3,11 @@ package io.isoproof.coordinator.cell;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.protocol.CoordinatorState;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
-import io.isoproof.report.ProofFile;
 import io.isoproof.report.ResultsJson;
-import io.isoproof.report.output.ReportDirectory;
+import io.isoproof.report.output.FetchedResults;
 import io.isoproof.run.config.CellConfiguration;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.config.TestConfiguration;
@@ -24,7 +22,6 @@ import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class CellDirectory {
   /** The agents dial their cell before its coordinator starts, so one that takes longer is lost. */
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(15);
-
-  private static final String STAGING_DIRECTORY = "results.partial";
 
   private final Cell cell;
   private final RunFiles files;
@@ -158,10 +153,9 @@ final class CellDirectory {
    * earlier results stay until {@link #installResults}.
    */
   CompletableFuture<Void> fetchFiles(AgentSession agent) {
-    Path staging = files.directory().resolve(STAGING_DIRECTORY);
+    Path staging;
     try {
-      DurableFiles.deleteRecursively(staging);
-      Files.createDirectory(staging);
+      staging = new FetchedResults(files.directory()).createStagingDirectory();
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -178,24 +172,9 @@ final class CellDirectory {
         cell.runId(), CoordinatorState.DIRECTORY + "/" + path, directory.resolve(path));
   }
 
-  /**
-   * Replaces the results with those of the last {@link #fetchFiles}, if it has found any.
-   *
-   * @param proofsOnly whether to add only the fetched proofs, and delete nothing
-   */
+  /** Applies {@link FetchedResults#installResults} to the last {@link #fetchFiles}. */
   void installResults(boolean proofsOnly) throws IOException {
-    Path staging = files.directory().resolve(STAGING_DIRECTORY);
-    if (!proofsOnly && Files.exists(staging.resolve(ResultsJson.FILE_NAME))) {
-      ReportDirectory.installReport(staging, files.directory());
-    } else {
-      // A check that did not finish leaves only the proofs that it announced.
-      for (Path proof : DurableFiles.listDirectory(staging.resolve(ProofFile.DIRECTORY))) {
-        Path directory = Files.createDirectories(files.directory().resolve(ProofFile.DIRECTORY));
-        Files.move(
-            proof, directory.resolve(proof.getFileName()), StandardCopyOption.REPLACE_EXISTING);
-      }
-    }
-    DurableFiles.deleteRecursively(staging);
+    new FetchedResults(files.directory()).installResults(proofsOnly);
   }
 
   /** Returns {@code status} as that of a finished run, or of a running one without an outcome. */

@@ -14,6 +14,7 @@ import io.isoproof.coordinator.status.StatusClient;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.report.output.FetchedResults;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunDescription;
@@ -86,6 +87,16 @@ public final class MachineHost implements CoordinatorHost {
   public void writeManifest(RunManifest newManifest) throws IOException {
     manifest = newManifest;
     files.writeManifest(newManifest);
+  }
+
+  @Override
+  public Path createStagingDirectory() throws IOException {
+    return new FetchedResults(files.directory()).createStagingDirectory();
+  }
+
+  @Override
+  public boolean installResults(boolean proofsOnly) throws IOException {
+    return new FetchedResults(files.directory()).installResults(proofsOnly);
   }
 
   @Override

@@ -58,16 +58,21 @@ record VerdictPhase(
         outcome.summary(),
         // A seal can complete after its timeout. This result lacks it, so the run needs a heal.
         sealedLengths == null ? List.of() : awaitCompleteRecorders(outcome.kind()),
-        check.isEmpty());
+        check.map(this::lacksProofs).orElse(true));
+  }
+
+  /** A cell's root has another machine repeat such a check, so it needs no heal. */
+  private boolean lacksProofs(CheckerMessage.CheckFinished check) {
+    return check.kind() == RunOutcome.Kind.INVALID
+        && !check.filesWritten()
+        && !context.getConfiguration().database().belongsToCell();
   }
 
   private Optional<CheckerMessage.CheckFinished> finishCheck(
       @Nullable Map<Integer, Long> sealedLengths) {
     return supervisors
         .checker()
-        .finishCheck(
-            sealedLengths,
-            context.host().getManifest().usesFleet() ? context.host().getRunDirectory() : null);
+        .finishCheck(sealedLengths, context.host().getManifest().usesFleet());
   }
 
   private boolean hasProvenAnomaly() {

@@ -42,6 +42,12 @@ public interface CoordinatorHost {
 
   void writeManifest(RunManifest manifest) throws IOException;
 
+  /** Returns an empty directory for the files of a checker on another machine. */
+  Path createStagingDirectory() throws IOException;
+
+  /** Moves those files into the run directory. Returns whether a better report was kept instead. */
+  boolean installResults(boolean proofsOnly) throws IOException;
+
   /** Adds the phases since the end of the workload to the run directory's results.json. */
   void writeTimeToVerdict(Map<String, Long> millisByPhase) throws IOException;
 

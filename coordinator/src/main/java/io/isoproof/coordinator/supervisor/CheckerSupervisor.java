@@ -13,6 +13,7 @@ import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.CheckerLag;
 import io.isoproof.transport.Json;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -239,10 +240,10 @@ public final class CheckerSupervisor {
    * or wrote a proof.
    *
    * @param sealedLengths null if the run has no seal
-   * @param resultDirectory receives the result files; null if the checker writes them there itself
+   * @param fetchesFiles false if the checker writes to the run directory itself
    */
   public Optional<CheckerMessage.CheckFinished> finishCheck(
-      @Nullable Map<Integer, Long> sealedLengths, @Nullable Path resultDirectory) {
+      @Nullable Map<Integer, Long> sealedLengths, boolean fetchesFiles) {
     List<ControlRecord> unacknowledgedRecords = context.log().listUnacknowledgedRecords();
     // This list only grows, so its size identifies it.
     Supplier<List<ControlRecord>> extraRecords =
@@ -273,9 +274,9 @@ public final class CheckerSupervisor {
       }
       Optional<AgentSession> agent = findBestAgent(sealedLengths != null);
       Optional<CheckerMessage.CheckFinished> result = agent.map(resultsByAgent::get);
-      if (resultDirectory == null
+      if (!fetchesFiles
           || result.filter(CheckerMessage.CheckFinished::filesWritten).isEmpty()
-          || fetchResults(agent.orElseThrow(), result.orElseThrow(), resultDirectory)) {
+          || fetchResults(agent.orElseThrow(), result.orElseThrow())) {
         pool.stopStarting();
         return result;
       }
@@ -355,8 +356,22 @@ public final class CheckerSupervisor {
   }
 
   /** Returns whether the files have arrived. Otherwise {@code result} remains, without them. */
-  private boolean fetchResults(
-      AgentSession agent, CheckerMessage.CheckFinished result, Path directory) {
+  private boolean fetchResults(AgentSession agent, CheckerMessage.CheckFinished result) {
+    try {
+      Optional<String> failure = transferFiles(agent, context.host().createStagingDirectory());
+      if (context.host().installResults(/* proofsOnly= */ failure.isPresent())) {
+        context.printMessage("the earlier report is kept, because only it proves an anomaly");
+      }
+      failure.ifPresent(reason -> recordTransferFailure(agent, result, reason));
+      return failure.isEmpty();
+    } catch (IOException e) {
+      recordTransferFailure(agent, result, e.toString());
+      return false;
+    }
+  }
+
+  /** Returns why the transfer failed, if it did. */
+  private Optional<String> transferFiles(AgentSession agent, Path directory) {
     CompletableFuture<Void> transfer =
         CompletableFuture.allOf(
             RESULT_PATHS.stream()
@@ -378,16 +393,19 @@ public final class CheckerSupervisor {
     }
     try {
       context.loop().awaitResult(transfer, TRANSFER_ABORT_TIMEOUT);
-      return true;
+      return Optional.empty();
     } catch (ExecutionException e) {
-      context.printMessage(
-          "cannot fetch the checker's results from %s: %s"
-              .formatted(agent.getName(), EventLoop.describeError(e)));
-      resultsByAgent.put(agent, result.withoutFiles("they are on " + agent.getName()));
-      if (transferFailureCountByAgent.merge(agent, 1, Integer::sum) >= MAX_TRANSFER_FAILURE_COUNT) {
-        pool.markFailed(agent);
-      }
-      return false;
+      return Optional.of(EventLoop.describeError(e));
+    }
+  }
+
+  private void recordTransferFailure(
+      AgentSession agent, CheckerMessage.CheckFinished result, String reason) {
+    context.printMessage(
+        "cannot fetch the checker's results from %s: %s".formatted(agent.getName(), reason));
+    resultsByAgent.put(agent, result.withoutFiles("they are on " + agent.getName()));
+    if (transferFailureCountByAgent.merge(agent, 1, Integer::sum) >= MAX_TRANSFER_FAILURE_COUNT) {
+      pool.markFailed(agent);
     }
   }
 }

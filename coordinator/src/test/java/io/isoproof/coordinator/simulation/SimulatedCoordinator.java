@@ -131,6 +131,16 @@ final class SimulatedCoordinator extends SimulatedProcess
   }
 
   @Override
+  public Path createStagingDirectory() {
+    return getRunDirectory();
+  }
+
+  @Override
+  public boolean installResults(boolean proofsOnly) {
+    return false;
+  }
+
+  @Override
   public void writeTimeToVerdict(Map<String, Long> millisByPhase) {
     run.millisByVerdictPhase = millisByPhase;
     run.observer.resultsMillis = simulator.getNowMillis();

@@ -34,6 +34,24 @@ class UnreportedProofScenarioTest extends SweepScenario {
         .doesNotContain("The results are incomplete");
   }
 
+  @Test
+  void healWritesTheProofsThatAnInvalidRunLacks() {
+    startRun(DatabaseDefect.ANOMALY);
+    fleet.machines.forEach(machine -> machine.finalCheckMillis = 1_000);
+    run.scheduleInPhase(RunPhase.CHECKING, 0, () -> setDisksFull(true));
+    awaitOutcome(Kind.INVALID);
+    setDisksFull(false);
+
+    assertThat(run.healRun()).isTrue();
+
+    awaitOutcome(Kind.INVALID);
+    assertThat(run.needsHeal()).isFalse();
+  }
+
+  private void setDisksFull(boolean diskFull) {
+    fleet.machines.forEach(machine -> machine.diskFull = diskFull);
+  }
+
   private void hangCheckersPeriodically() {
     fleet.listProcesses(SimulatedChecker.class).forEach(checker -> checker.hung = true);
     simulator.scheduleAction(1_000, this::hangCheckersPeriodically);

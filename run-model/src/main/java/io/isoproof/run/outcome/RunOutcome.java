@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  *
  * @param summary the text for the user
  * @param completeRecorders the recorders known to hold the whole sealed history
- * @param checkUnfinished whether no checker gave a verdict
+ * @param checkUnfinished whether no checker gave a verdict, or the proofs of an invalid one
  */
 public record RunOutcome(
     Kind kind, String summary, List<String> completeRecorders, boolean checkUnfinished) {

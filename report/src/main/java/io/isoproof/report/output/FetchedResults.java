@@ -1,0 +1,59 @@
+package io.isoproof.report.output;
+
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.report.ProofFile;
+import io.isoproof.report.ResultsJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Stages the results that another machine has written, so that they destroy no stored proof. */
+public record FetchedResults(Path runDirectory) {
+  /** Returns an empty directory for the files. */
+  public Path createStagingDirectory() throws IOException {
+    DurableFiles.deleteRecursively(resolveStagingDirectory());
+    return Files.createDirectory(resolveStagingDirectory());
+  }
+
+  /**
+   * Replaces the run's report with the staged one, unless only the run's proves an anomaly and the
+   * staged one has no verdict.
+   *
+   * @param proofsOnly whether to add only the staged proofs, and replace nothing
+   * @return whether the run's report was kept in place of a staged one
+   */
+  public boolean installResults(boolean proofsOnly) throws IOException {
+    Path staging = resolveStagingDirectory();
+    boolean hasReport = !proofsOnly && Files.exists(staging.resolve(ResultsJson.FILE_NAME));
+    boolean keepsReport = hasReport && isStoredReportBetter();
+    if (hasReport && !keepsReport) {
+      ReportDirectory.installReport(staging, runDirectory);
+    } else {
+      addProofs(); // A check that did not finish leaves only the proofs that it announced.
+    }
+    DurableFiles.deleteRecursively(staging);
+    return keepsReport;
+  }
+
+  private boolean isStoredReportBetter() throws IOException {
+    EarlierReport staged = EarlierReport.readReport(resolveStagingDirectory());
+    return !staged.results().path("valid?").isBoolean()
+        && staged.listAnomalyDigests().isEmpty()
+        && !EarlierReport.readReport(runDirectory).listAnomalyDigests().isEmpty();
+  }
+
+  private void addProofs() throws IOException {
+    for (Path proof :
+        DurableFiles.listDirectory(resolveStagingDirectory().resolve(ProofFile.DIRECTORY))) {
+      Path target = runDirectory.resolve(ProofFile.DIRECTORY).resolve(proof.getFileName());
+      if (proof.toString().endsWith(".json") && !Files.exists(target)) {
+        Files.createDirectories(target.getParent());
+        Files.move(proof, target);
+      }
+    }
+  }
+
+  private Path resolveStagingDirectory() {
+    return runDirectory.resolve("results.partial");
+  }
+}
