@@ -7,6 +7,7 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -45,6 +46,14 @@ public record ProcessEntry(
     return find(ProcessHandle.current().pid()).orElseThrow();
   }
 
+  /** Returns whether all {@code processes} exit before {@link System#nanoTime} is the deadline. */
+  public static boolean awaitExits(List<ProcessEntry> processes, long deadlineNanos)
+      throws IOException {
+    return Polling.waitUntil(
+        Duration.ofNanos(deadlineNanos - System.nanoTime()),
+        () -> processes.stream().noneMatch(ProcessEntry::isAlive));
+  }
+
   /** Returns whether this process, and not a later one with its ID, is alive now. */
   public boolean isAlive() {
     return isAlive(pid, startTicks);
@@ -74,6 +83,16 @@ public record ProcessEntry(
   public boolean readsOutputOf(ProcessEntry writer) {
     String input = readDescriptorLink("0");
     return input.startsWith("pipe:") && input.equals(writer.readDescriptorLink("1"));
+  }
+
+  /** Returns whether {@code child} writes to a pipe of this process that it did not inherit. */
+  public boolean capturesOutputOf(ProcessEntry child) {
+    return Stream.of("1", "2")
+        .map(child::readDescriptorLink)
+        .filter(link -> link.startsWith("pipe:"))
+        .filter(
+            link -> !link.equals(readDescriptorLink("1")) && !link.equals(readDescriptorLink("2")))
+        .anyMatch(link -> hasOpenFile(Set.of(link)));
   }
 
   private String readDescriptorLink(String descriptor) {
@@ -112,6 +131,11 @@ public record ProcessEntry(
 
   public boolean ignoresSignal(Signal signal) {
     return hasMaskBit("SigIgn:", signal.getNumber() - 1);
+  }
+
+  /** Returns whether {@code signal} was sent to the process, and has not been delivered. */
+  public boolean hasPendingSignal(Signal signal) {
+    return hasMaskBit("ShdPnd:", signal.getNumber() - 1);
   }
 
   /**
