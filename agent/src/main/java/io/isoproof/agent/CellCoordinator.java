@@ -73,6 +73,7 @@ final class CellCoordinator {
       return;
     }
     killProcess(); // A suspended coordinator outlives its supervisor, and keeps the port.
+    new Retention(configuration).recordFirstStart(runId);
     Path directory = resolveDirectory();
     Path logFile = new RunDirectory(directory).resolveLog("supervisor");
     Files.createDirectories(logFile.getParent());

@@ -19,6 +19,13 @@ record Retention(AgentConfiguration configuration) {
     Files.write(stateDirectory.resolve(UNFINISHED_MARKER), new byte[0]);
   }
 
+  /** As {@link #recordStart}, unless the agent already has state of the run. */
+  void recordFirstStart(String runId) throws IOException {
+    if (!Files.exists(resolveStateDirectory(runId))) {
+      recordStart(runId);
+    }
+  }
+
   /**
    * Deletes the oldest finished runs beyond the count. Run IDs start with their time, and later
    * runs are kept, so that healing an old run deletes no newer one.

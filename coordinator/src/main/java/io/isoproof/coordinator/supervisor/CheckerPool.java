@@ -167,6 +167,11 @@ final class CheckerPool {
    * Returns whether every checker has failed, is cut off or is gone, and no other will be started.
    */
   boolean isExhausted() {
+    if (context.host().isFinishRequested()
+        && context.log().getEpoch() == 0
+        && context.fleet().listConnectedAgents().isEmpty()) {
+      return true; // A heal has already waited for timeouts.recorder-majority.
+    }
     return checkersByAgent.values().stream()
             .allMatch(
                 checker ->

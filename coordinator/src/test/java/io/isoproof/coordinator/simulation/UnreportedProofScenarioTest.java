@@ -48,6 +48,22 @@ class UnreportedProofScenarioTest extends SweepScenario {
     assertThat(run.needsHeal()).isFalse();
   }
 
+  @Test
+  void healWithoutAnyAgentDoesNotWaitForTheCheckTimeout() {
+    startRunWithSlowFinalCheck(DatabaseDefect.NONE);
+    awaitOutcome(Kind.UNKNOWN);
+    fleet.machines.stream()
+        .filter(machine -> machine.getAgent() != null)
+        .forEach(SimulatedMachine::cutPower);
+    long startMillis = simulator.getNowMillis();
+
+    assertThat(run.healRun()).isTrue();
+
+    assertThat(simulator.getNowMillis() - startMillis)
+        .isLessThan(run.configuration.timeouts().check().toMillis());
+    assertThat(run.needsHeal()).isTrue();
+  }
+
   private void setDisksFull(boolean diskFull) {
     fleet.machines.forEach(machine -> machine.diskFull = diskFull);
   }
