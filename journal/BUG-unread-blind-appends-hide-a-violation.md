@@ -1,4 +1,4 @@
-# Unread blind appends hide a violation of snapshot isolation (open)
+# Unread blind appends hide a violation of snapshot isolation (partly fixed)
 
 **Found by** reading the checker's limits, and reproduced by a developer.
 
@@ -6,13 +6,14 @@
 
 **Cause.** The checker adds only edges that hold in every execution, and the order of the two appends is unknown. Serializable models, and those up to `read-committed`, are exact, because any acyclic graph extends to an order of such appends. In a run with a final sweep, an unread append rules out `valid` unless it follows the sweep. So the defect affects Jepsen files and runs without a sweep.
 
-**Not fixed.** The violation is a case distinction with one cycle for each order, and a proof has one cycle. So the best verdict without a new proof format is `unknown`. Three designs were worked out on paper, and none was built:
+**Partial fix.** The violation is a case distinction with one cycle for each order, and a proof has one cycle. So the best verdict without a new proof format is `unknown`. In a history without a sweep, `AppendOrderSearch` looks for two appenders of one key that each have a path to the other. That never rejects a correct history. It reads at most 1,024 edges for each path, down to 64 ranks below the first appender, and follows no real-time edge. It costs a visit of every key, unless the check has shown that the graph has no cycle.
+
+Two other designs were not built:
 
 | Design | Objection |
 |---|---|
 | `unknown` whenever a key has two such appends | Nearly every Jepsen file of a correct database has some |
 | Order them by rank, search, and reverse an edge on each cycle | Backtracking is exponential at worst. Within a budget, a correct database with many timeouts, whose ranks say little, would be `unknown` |
-| For each pair, search for paths that rule out both orders | Sound, but it needs a window to stay linear, and misses violations that involve several pairs |
 
 **An exact decision is NP-complete.** Snapshot isolation holds if the start and commit events have an acyclic order. Two transactions that append to one key must not overlap, so such a pair is a choice between two edges, each from one's commit to the other's start. A read that misses an append is an edge from the reader's start to the writer's commit. So one fresh key links any choice to any other, and the history is valid if one choice of each pair can be taken without a cycle of links. That encodes SAT:
 
@@ -22,6 +23,6 @@
 
 The history has quadratic size, and is valid exactly if the formula is satisfiable. For one satisfiable and one unsatisfiable formula of 8 literals, each of the 256 orders was revealed by a final read and checked: the valid ones were exactly the predicted 16 and 0. Without that read, both histories pass.
 
-Unless P = NP, every checker therefore passes some such violations, gives `unknown` for some correct histories, or takes more than polynomial time. Searching each strongly connected component separately does not help, because the reduction needs only one. The case of a single pair, as in the test, is polynomial, but `invalid` needs a proof with a case distinction, which neither verifier has. A final read of every key avoids the problem.
+Unless P = NP, every checker therefore passes some such violations, gives `unknown` for some correct histories, or takes more than polynomial time. Searching each strongly connected component separately does not help, because the reduction needs only one. A final read of every key avoids the problem.
 
-**Test.** `CycleAnomalyTest.violationUnderEveryOrderOfUnreadAppendsDoesNotPass`, which is expected to fail.
+**Test.** `CycleAnomalyTest.violationUnderEveryOrderOfUnreadAppendsDoesNotPass` and `UnreadAppendOracleTest`. `CycleAnomalyTest.violationUnderEveryOrderOfThreeUnreadAppendsDoesNotPass`, which involves several pairs, is expected to fail.

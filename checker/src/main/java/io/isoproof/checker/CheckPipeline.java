@@ -113,6 +113,7 @@ final class CheckPipeline implements AutoCloseable {
     searchGraph();
     List<Gap> gaps = history.getGaps();
     List<Proof> proofs = collectFinalProofs(!gaps.isEmpty());
+    AppendOrderCheck appendOrder = new AppendOrderCheck(history, inference, graph, policy, proofs);
     return ResultFactory.createResult(
         options,
         policy,
@@ -126,7 +127,8 @@ final class CheckPipeline implements AutoCloseable {
                 .or(() -> digestMismatch)
                 .or(() -> explainUnprovenGarbageRead(types))
                 .or(() -> explainUndecidedType(types))
-                .or(() -> explainUncertainCommit(types, proofs)));
+                .or(() -> explainUncertainCommit(types, proofs))
+                .or(() -> appendOrder.explainConflict(types)));
   }
 
   private List<Proof> collectFinalProofs(boolean hasGaps) {

@@ -240,11 +240,33 @@ class CycleAnomalyTest {
 
   /** Either order of the two appends to z turns the write skew into G-single. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void violationUnderEveryOrderOfUnreadAppendsDoesNotPass() {
     CheckResult result =
         Checker.check(
             Histories.parseHistory("rx ay1 az1", "ry ax1 az2"),
+            CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION));
+
+    assertThat(result.verdict()).isNotEqualTo(Verdict.VALID);
+  }
+
+  /** The first transaction's append to z must come first, which closes no cycle. */
+  @Test
+  void unreadAppendsWithOnePermittedOrderPass() {
+    CheckResult result =
+        Checker.check(
+            Histories.parseHistory("ry ax1 az2", "ay1 az1"),
+            CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.VALID);
+  }
+
+  /** Each pair of appends to z has one permitted order, and the three orders form a G0 cycle. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void violationUnderEveryOrderOfThreeUnreadAppendsDoesNotPass() {
+    CheckResult result =
+        Checker.check(
+            Histories.parseHistory("rw ay1 az1", "rx aw1 az2", "ry ax1 az3"),
             CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION));
 
     assertThat(result.verdict()).isNotEqualTo(Verdict.VALID);

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * kind, {@code p3} the process, and {@code @2-5} the interval. By default a transaction is ok, has
  * its own process, and overlaps all others.
  */
-final class Histories {
+public final class Histories {
   /** Every size at its minimum, so that a few transactions cross pages, archive keys and spill. */
   static final Tuning MINIMAL_TUNING = new Tuning(1, 2, 1, 0, 0, 0, 1, 1, Duration.ZERO);
 
@@ -36,7 +36,7 @@ final class Histories {
 
   private Histories() {}
 
-  static List<RecordedTransaction> parseTransactions(String... lines) {
+  public static List<RecordedTransaction> parseTransactions(String... lines) {
     return IntStream.range(0, lines.length)
         .mapToObj(index -> parseTransaction(index, lines[index]))
         .toList();

@@ -14,6 +14,8 @@ import io.isoproof.checker.inference.finishing.CommittedWriteOrder;
 import io.isoproof.checker.inference.finishing.LostWriteDetector;
 import io.isoproof.checker.inference.grouping.BlockSummary;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
+import io.isoproof.checker.inference.key.Append;
+import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.checker.inference.retraction.EdgeRetractor;
 import io.isoproof.checker.inference.retraction.RetractionQueue;
 import io.isoproof.checker.inference.rules.InferenceContext;
@@ -333,6 +335,32 @@ public final class Inference {
     }
     return sweepPlanner.listIncompleteKeys(
         firstKeyByCluster, pageSize, digestResolver.resolveDigests());
+  }
+
+  /**
+   * Passes to {@code visitor} each ordered key of a finished history with several unread appends,
+   * and the ascending ranks of their committed writers. Any worker calls it.
+   */
+  public void visitUnreadWriters(BiConsumer<Long, long[]> visitor) {
+    keys.visitPartitions(
+        (worker, partition) ->
+            partition.visitAllKeys(
+                worker.archive,
+                state -> {
+                  if (state.ordered && state.elements.size() - state.length > 1) {
+                    visitor.accept(state.key, listUnreadWriters(state));
+                  }
+                }));
+  }
+
+  private long[] listUnreadWriters(KeyState state) {
+    return IntStream.range(state.length, state.elements.size())
+        .mapToLong(state.elements::getAppend)
+        .filter(append -> Append.hasCommitted(append, graph.getObservedRanks()))
+        .map(Append::getRank)
+        .sorted()
+        .distinct()
+        .toArray();
   }
 
   /** See {@link DigestCoverage#streamReaders}. */

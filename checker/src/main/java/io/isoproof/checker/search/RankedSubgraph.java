@@ -43,7 +43,7 @@ record RankedSubgraph(
   BreadthFirstSearch.PredecessorSource createSource() {
     int[] listedCountsByState = new int[2];
     return (automaton, node, predecessors) -> {
-      listStoredPredecessors(automaton, node, predecessors);
+      listStoredPredecessors(graph, minRank, automaton, node, predecessors);
       if (automaton.usesRealtime()) {
         long start = timeline.getStart(CycleAutomaton.getVertex(node));
         int state = automaton.getStateAfterRealtime(CycleAutomaton.getState(node));
@@ -56,7 +56,12 @@ record RankedSubgraph(
     };
   }
 
-  private void listStoredPredecessors(CycleAutomaton automaton, long node, LongList predecessors) {
+  static void listStoredPredecessors(
+      DependencyGraph graph,
+      long minRank,
+      CycleAutomaton automaton,
+      long node,
+      LongList predecessors) {
     long vertex = CycleAutomaton.getVertex(node);
     int state = CycleAutomaton.getState(node);
     for (Adjacency adjacency : graph.getPage(graph.getPageIndex(vertex)).getParts()) {

@@ -114,6 +114,10 @@ final class OracleComparison {
         oracle.history().stream().anyMatch(transaction -> transaction.outcome() == Outcome.OK);
     Verdict verdictWithoutAnomaly =
         oracle.hasUnsweptAppend(result.models().getFirst()) ? Verdict.UNKNOWN : Verdict.VALID;
+    if (!isInvalid && result.reason().contains("Either order of them")) {
+      assertThat(oracle.satisfiesModel(result.models().getFirst())).as("false conflict").isFalse();
+      verdictWithoutAnomaly = Verdict.UNKNOWN;
+    }
     assertThat(result.verdict())
         .isEqualTo(
             !hasCommit ? Verdict.UNKNOWN : isInvalid ? Verdict.INVALID : verdictWithoutAnomaly)
