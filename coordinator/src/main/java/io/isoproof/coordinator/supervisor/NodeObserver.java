@@ -49,6 +49,10 @@ final class NodeObserver {
     /** Whether the node runs, or its agent may start it without a request. */
     boolean mayRun;
 
+    /** Whether a start has been requested, and no report has shown the process since. */
+    boolean isStartPending;
+
+
     /** Whether the timeline cannot be finished before the next report. */
     boolean awaitsReport;
 
@@ -154,9 +158,9 @@ final class NodeObserver {
       observation.seenElapsedMillis = elapsedMillis.getAsLong();
       observation.awaitsReport = false;
       if (!stopping) {
-        observation.mayRun =
-            process.state() != ProcessStatus.State.STOPPED
-                && process.state() != ProcessStatus.State.EXITED;
+        boolean isDown = process.state() == ProcessStatus.State.STOPPED || process.state() == ProcessStatus.State.EXITED;
+        observation.isStartPending &= isDown;
+        observation.mayRun = !isDown || observation.isStartPending;
       }
       if (observation.inherited || timeline.getState(process.name()) == NodeState.UNOBSERVED) {
         timeline
@@ -248,11 +252,19 @@ final class NodeObserver {
     }
   }
 
+  /** Notes that {@code node} may run again, even if its agent never reports that. */
+  void recordStartRequest(String node) {
+    Observation observation = requireNonNull(observationsByNode.get(node));
+    observation.isStartPending = true;
+    observation.mayRun = true;
+  }
+
   /** Logs that {@code node} stays down. */
   void logDataLoss(String node) {
     Observation observation = observationsByNode.get(node);
     if (observation != null && !timeline.hasLostData(node)) {
       observation.mayRun = false;
+ observation.isStartPending = false;
       logChange(
           observation,
           NodeState.STOPPED,

@@ -386,8 +386,7 @@ public final class ClusterSweep {
     long startMillis = passStartMillis.getAsLong();
     passStartMillis = OptionalLong.empty();
     boolean mayLackQuorum =
-        2 * nodes.stream().filter(SweptNode::isLost).count() >= nodes.size()
-            && listActiveNodes().stream().allMatch(SweptNode::hasUnansweredRead);
+        2 * nodes.stream().filter(SweptNode::isLost).count() >= nodes.size();
     listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks, mayLackQuorum));
     deactivateSilentNodes();
     if (state == State.CONVERGE) {

@@ -227,7 +227,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                 .flatMap(truth::streamNodes)
                 .noneMatch(node -> node.machine().equals(failure.machine()));
     boolean isReplaced =
-        List.of(Victim.STANDBY, Victim.WORKER).contains(failure.victim())
+        failure.victim() == Victim.STANDBY || (failure.victim() == Victim.WORKER && !cutsOffAllWorkers(failure))
             || (failure.victim() == Victim.RECORDER && !overlapsOtherRecorderFailure(failure))
             || (failure.victim() == Victim.CHECKER
                 && run.fleet.layout != SimulatedFleet.Layout.LOCAL);
@@ -349,6 +349,13 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                         .map(RunTruth.Node::machine)
                         .toList()
                         .containsAll(List.of(first, second)));
+  }
+
+  private boolean cutsOffAllWorkers(InjectedFailure failure) {
+    return failure.kind() == FailureKind.PARTITION
+        && run.fleet.machines.stream()
+            .filter(machine -> machine.roles.contains(Role.WORKER))
+            .allMatch(machine -> truth.hasFailure(failure.startMillis(), truth.getEndMillis(failure), other -> other.isLong() && other.machine().equals(machine)));
   }
 
   /** Without a majority, no recorder is replaced. */
