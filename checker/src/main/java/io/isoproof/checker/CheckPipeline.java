@@ -12,6 +12,7 @@ import io.isoproof.checker.search.CycleSearch;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.PossibleLoss;
 import io.isoproof.history.SupplementaryTimeline;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
@@ -135,7 +136,9 @@ final class CheckPipeline implements AutoCloseable {
     List<Finding> conflicts = linkCommittedWriters(search);
     List<Proof> proofs = new ArrayList<>(collector.collectFinalProofs(hasGaps, conflicts));
     proofs.removeIf(
-        proof -> proof.type() == AnomalyType.GARBAGE_READ && history.hasMissingIndexes());
+        proof ->
+            proof.type() == AnomalyType.GARBAGE_READ
+                && PossibleLoss.findReason(history).isPresent());
     addSupplementaryProofs(proofs);
     if (policy.searchedTypes().stream().anyMatch(policy::needsUncertainWriteCycles)) {
       graph.assumeCommittedReads();
@@ -192,16 +195,19 @@ final class CheckPipeline implements AutoCloseable {
   /** Returns why a garbage read has no proof. */
   private Optional<String> explainUnprovenGarbageRead(Set<AnomalyType> types) {
     return inference.getFindings().listFindings(AnomalyType.GARBAGE_READ).stream()
-        .filter(finding -> types.contains(finding.type()) && history.hasMissingIndexes())
+        .filter(finding -> types.contains(finding.type()))
         .findFirst()
-        .map(
+        .flatMap(
             finding ->
-                ("Transaction %s read element %s of key %s, which no transaction in the history appends."
-                        + " The history lacks some indexes, so its writer may have been removed; if none was, renumber the operations from 0.")
-                    .formatted(
-                        history.getTransaction(finding.reader()).id(),
-                        history.formatElement(finding.element()),
-                        history.formatKey(finding.key())));
+                PossibleLoss.findReason(history)
+                    .map(
+                        reason ->
+                            "Transaction %s read element %s of key %s, which no transaction in the history appends. %s"
+                                .formatted(
+                                    history.getTransaction(finding.reader()).id(),
+                                    history.formatElement(finding.element()),
+                                    history.formatKey(finding.key()),
+                                    reason)));
   }
 
   /** Returns why one of {@code types} may occur in reads that those types otherwise permit. */
