@@ -72,6 +72,31 @@ class FencingScenarioTest {
   }
 
   @Test
+  void coordinatorWithoutARecorderMajorityDoesNotEndTheWorkload() {
+    SimulatedRun run = startRun(100, DatabaseDefect.NONE);
+    List<SimulatedMachine> cutOffMachines =
+        fleet.machines.stream()
+            .filter(machine -> !machine.equals(first) && !machine.name.equals("recorder-1"))
+            .toList();
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        2_000,
+        () -> cutOffMachines.forEach(machine -> machine.unreachableMachine = first));
+    run.scheduleInPhase(RunPhase.RUNNING, 3_000, run::requestStop);
+
+    run.awaitEnd();
+
+    long startMillis = run.getStartMillis(RunPhase.RUNNING);
+    assertThat(
+            run.observer
+                .getSamples(run.database)
+                .load()
+                .containsAll(startMillis + 2_000, startMillis + 6_000))
+        .as(simulator::formatTrace)
+        .isTrue();
+  }
+
+  @Test
   void fencedCoordinatorThatCannotReachItsSuccessorGetsTheOutcome() {
     SimulatedRun run = startRun(90, DatabaseDefect.NONE);
 
