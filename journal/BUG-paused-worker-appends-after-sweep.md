@@ -10,4 +10,4 @@
 
 **Cost.** A silent process delays the sweep by up to 10 s. If it is killed, its open invocations are indeterminate.
 
-**Test.** The three `workerThatHangs...` tests of `SilentProcessScenarioTest`, and its `sweepAwaitsAWorkerThatResumesBeforeItsStatusTimeout`, fail without the fix. [One case remains](BUG-unreachable-worker-appends-after-sweep.md).
+**Test.** The three `workerThatHangs...` tests of `SilentProcessScenarioTest`, and its `sweepAwaitsAWorkerThatResumesBeforeItsStatusTimeout`, fail without the fix. [An unreachable machine needs another fix](BUG-unreachable-worker-appends-after-sweep.md).

@@ -1,13 +1,15 @@
-# A worker process on an unreachable machine can append after the sweep
-
-**Open.**
+# A worker process on an unreachable machine could make a correct run unknown
 
 **Found by** the developer who fixed [the same bug for a paused process](BUG-paused-worker-appends-after-sweep.md), in the simulator only.
 
-**How it shows.** A worker's machine hangs before the workload ends, and resumes between the sweep's last listing and the seal. Its recorded invocations then append to keys that no step reads. Unless clock measurements prove that they began after the sweep's reads, the run of a correct database is `unknown`.
+**How it showed.** A worker's machine hung before the workload ended, and resumed between the sweep's last listing and the seal. A transaction that it had begun then committed an append that no step read. The run of a correct database was `unknown`.
 
-**Cause.** No agent can kill the process, and the sweep does not wait for its machine. By reading, the sweep also neither awaits nor kills a process with a stuck `pause` or one that cannot record, if its cluster has another.
+**Cause.** No agent can kill the process, and the sweep does not wait for its machine.
 
-**Fix.** None yet. The recorders would have to close that process's stream before the sweep reads, and they can only close all worker streams together.
+**Fix.** Nothing can prevent the append: a hang can begin between any check and the request, and the database knows no fence. Its completion can be refused. Before a cluster's reads, the coordinator has the recorders close the streams of its replaced processes, and of those that stopped reporting in the workload or the probe. The append is then indeterminate, as after a kill.
 
-**Test.** `SilentProcessScenarioTest.workerOnAHungMachineCannotAppendAfterTheSweep` is expected to fail. It shows the late append, but not the verdict.
+**Limit.** The closure is not stored, but repeated with each status request. A recorder that the coordinator does not reach, or that has just restarted, can still accept the completion, which gives 2 as before.
+
+**Cost.** The last completions of such a process are not recorded. `GetStatus` has a new field.
+
+**Test.** `SilentProcessScenarioTest.lateAppendOfAWorkerOnAHungMachineIsNoLostWrite` replaces a test that demanded no late append, and checks the verdict instead. `RecorderServerTest.closedWorkerStreamKeepsItsBatchesAndGetsNoMore` covers real recorders.

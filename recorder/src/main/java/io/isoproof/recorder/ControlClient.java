@@ -6,6 +6,7 @@ import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -65,6 +66,12 @@ public interface ControlClient extends AutoCloseable {
    * Their acknowledgements pass that on, so it reaches every writer that can still record.
    */
   void announceWorkloadEnd();
+
+  /**
+   * Tells the recorders, now and with each later {@link #getStatuses}, to refuse further batches of
+   * these worker streams. Unlike a seal, that is not stored and fixes no length.
+   */
+  void closeWorkerStreams(Set<Integer> streamIds);
 
   /** Returns each recorder's status, by index. Needs no epoch, and does not fail on timeout. */
   CompletableFuture<List<RecorderStatus>> getStatuses(Duration timeout);

@@ -52,7 +52,6 @@ final class NodeObserver {
     /** Whether a start has been requested, and no report has shown the process since. */
     boolean isStartPending;
 
-
     /** Whether the timeline cannot be finished before the next report. */
     boolean awaitsReport;
 
@@ -158,7 +157,9 @@ final class NodeObserver {
       observation.seenElapsedMillis = elapsedMillis.getAsLong();
       observation.awaitsReport = false;
       if (!stopping) {
-        boolean isDown = process.state() == ProcessStatus.State.STOPPED || process.state() == ProcessStatus.State.EXITED;
+        boolean isDown =
+            process.state() == ProcessStatus.State.STOPPED
+                || process.state() == ProcessStatus.State.EXITED;
         observation.isStartPending &= isDown;
         observation.mayRun = !isDown || observation.isStartPending;
       }
@@ -264,7 +265,7 @@ final class NodeObserver {
     Observation observation = observationsByNode.get(node);
     if (observation != null && !timeline.hasLostData(node)) {
       observation.mayRun = false;
- observation.isStartPending = false;
+      observation.isStartPending = false;
       logChange(
           observation,
           NodeState.STOPPED,

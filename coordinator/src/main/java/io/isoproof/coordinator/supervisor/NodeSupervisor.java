@@ -269,8 +269,8 @@ public final class NodeSupervisor {
       }
       startingPid = 0;
       if (!finalStopStarted && agent.needsStart(name) && startThrottle.tryAcquire()) {
- observer.recordStartRequest(name);
- agent.startProcess(
+        observer.recordStartRequest(name);
+        agent.startProcess(
             new AgentRequest.StartNode(name, getTimeline().hasBeenUp(name)), this::handleRefusal);
       }
     }

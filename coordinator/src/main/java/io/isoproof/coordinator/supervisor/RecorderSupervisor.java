@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -99,6 +100,14 @@ public final class RecorderSupervisor {
    */
   public void announceWorkloadEnd() {
     isAnnouncementDue = context.log().createDurabilityCondition();
+  }
+
+  /**
+   * Makes the open invocations of {@code streamIds} indeterminate, as a kill of their processes
+   * would.
+   */
+  public void closeWorkerStreams(Set<Integer> streamIds) {
+    client.closeWorkerStreams(streamIds);
   }
 
   private void pollAnnouncement() {

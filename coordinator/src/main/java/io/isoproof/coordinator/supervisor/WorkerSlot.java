@@ -14,7 +14,9 @@ import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.generator.KeySpace;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class WorkerSlot {
   private final Throttle restartThrottle;
   private final Throttle resendThrottle;
   private final Set<String> formerHosts = new HashSet<>();
+  private final List<Integer> formerStreamIds = new ArrayList<>();
   private @Nullable String agentName;
   private @Nullable WorkerStatus status;
   private @Nullable WorkerRequest lastRequest;
@@ -112,6 +115,13 @@ public final class WorkerSlot {
     return streamId;
   }
 
+  /**
+   * Returns the streams of the earlier incarnations. One on an unreachable machine may still run.
+   */
+  public List<Integer> listFormerStreamIds() {
+    return List.copyOf(formerStreamIds);
+  }
+
   /** Returns the assigned agent, unless it is away. */
   Optional<String> findAgentName() {
     return Optional.ofNullable(agentName).filter(agent -> !context.isAgentAway(agent));
@@ -137,6 +147,9 @@ public final class WorkerSlot {
   }
 
   void applyAssignment(ControlRecord.WorkerAssigned assignment) {
+    if (streamId >= 0) {
+      formerStreamIds.add(streamId);
+    }
     agentName = assignment.agent();
     streamId = assignment.streamId();
     status = null;
@@ -328,10 +341,14 @@ public final class WorkerSlot {
         && context.fleet().isProcessRunning(agentName, name);
   }
 
+  /** Returns whether the process may have got a request, and its status is overdue. */
+  public boolean isStatusOverdue() {
+    return !isStarting && !hasRecentStatus();
+  }
+
   /** Returns whether the process has stopped printing, although its agent reports that it runs. */
   public boolean isSilent() {
-    return !isStarting
-        && !hasRecentStatus()
+    return isStatusOverdue()
         && agentName != null
         // A coordinator that gets no report at all counts every agent as responsive.
         && context.fleet().measureAbsenceMillis(agentName)

@@ -117,8 +117,10 @@ final class WorkloadMetrics {
     }
     countsByStream.put(status.streamId(), counts);
     ClusterCounts cluster = getCluster(clusterIndexByStream.getOrDefault(status.streamId(), 0));
-    boolean hasSweepCounts = status.phase() == WorkerStatus.Phase.SWEEPING || status.lastResult() != null;
-    if ((status.phase() == WorkerStatus.Phase.RUNNING && !status.recordingStalled()) || (!hasSweepCounts && counts.computeTotal() > previous.computeTotal())) {
+    boolean hasSweepCounts =
+        status.phase() == WorkerStatus.Phase.SWEEPING || status.lastResult() != null;
+    if ((status.phase() == WorkerStatus.Phase.RUNNING && !status.recordingStalled())
+        || (!hasSweepCounts && counts.computeTotal() > previous.computeTotal())) {
       cluster.runningStreams.add(status.streamId());
     }
     Counts increment = counts.addScaled(previous, -1);

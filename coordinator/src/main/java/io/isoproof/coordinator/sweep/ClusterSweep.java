@@ -358,6 +358,8 @@ public final class ClusterSweep {
         || !isLogDurable.getAsBoolean()) {
       return;
     }
+    // A commit that was recorded after the last listing would look like a lost write.
+    supervisors.recorders().closeWorkerStreams(tasks.listUnstoppedStreamIds());
     // This bounds every worker's total, and with it the keys that the run can have used.
     long total = Math.max(recorded.getAsLong(), supervisors.workers().getInvocationTotal());
     List<KeySelection> keys = new ArrayList<>(List.of(marker));
@@ -385,8 +387,7 @@ public final class ClusterSweep {
     }
     long startMillis = passStartMillis.getAsLong();
     passStartMillis = OptionalLong.empty();
-    boolean mayLackQuorum =
-        2 * nodes.stream().filter(SweptNode::isLost).count() >= nodes.size();
+    boolean mayLackQuorum = 2 * nodes.stream().filter(SweptNode::isLost).count() >= nodes.size();
     listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks, mayLackQuorum));
     deactivateSilentNodes();
     if (state == State.CONVERGE) {

@@ -128,6 +128,26 @@ final class WorkerTasks {
                         : assignment.process().isSilent());
   }
 
+  /**
+   * Returns the streams whose processes may resume an append at any time: the replaced ones, and
+   * those that have stopped reporting in the workload or in the last removed task.
+   */
+  Set<Integer> listUnstoppedStreamIds() {
+    Set<Integer> streamIds = new HashSet<>();
+    for (WorkerSlot process : processes) {
+      streamIds.addAll(process.listFormerStreamIds());
+      if (process.getStreamId() >= 0
+          && process.isStatusOverdue()
+          && (!process.isIdle()
+              || cancelledAssignments.stream()
+                  .map(Assignment::process)
+                  .anyMatch(process::equals))) {
+        streamIds.add(process.getStreamId());
+      }
+    }
+    return streamIds;
+  }
+
   /** Passes each result to its listener, and keeps the other tasks running. */
   void pollTasks() {
     for (Task task : List.copyOf(tasks)) {

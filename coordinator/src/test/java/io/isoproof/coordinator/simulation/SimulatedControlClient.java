@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -41,6 +43,7 @@ final class SimulatedControlClient implements ControlClient {
   /** When the last delayed operation reaches the recorders. No later one overtakes it. */
   private long arrivalMillis = -1;
 
+  private final Set<Integer> closedStreamIds = new HashSet<>();
   private int epoch;
   private boolean closed;
   private boolean workloadEnded;
@@ -159,7 +162,20 @@ final class SimulatedControlClient implements ControlClient {
   }
 
   @Override
+  public void closeWorkerStreams(Set<Integer> streamIds) {
+    closedStreamIds.addAll(streamIds);
+    sendClosedStreamIds();
+  }
+
+  private void sendClosedStreamIds() {
+    if (recorders.hasMajority(coordinator)) {
+      run.closedStreamIds.addAll(closedStreamIds);
+    }
+  }
+
+  @Override
   public CompletableFuture<List<RecorderStatus>> getStatuses(Duration timeout) {
+    sendClosedStreamIds();
     if (workloadEnded) {
       recorders.markWorkloadEnded(coordinator);
     }

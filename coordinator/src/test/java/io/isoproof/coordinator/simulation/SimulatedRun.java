@@ -72,6 +72,9 @@ final class SimulatedRun {
 
   final RunObserver observer;
 
+  /** The worker streams that the recorders refuse before the seal. */
+  final Set<Integer> closedStreamIds = new HashSet<>();
+
   /** When each fault first had an effect. */
   final Map<Long, Long> effectMillisByFaultId = new TreeMap<>();
 

@@ -146,7 +146,8 @@ final class SimulatedWorker extends SimulatedProcess {
     if (simulator.getNowMillis() < startupEndMillis) {
       return;
     }
-    if (run.recorders.areWorkerStreamsClosed() && run.recorders.hasMajority(this)) {
+    if ((run.recorders.areWorkerStreamsClosed() || run.closedStreamIds.contains(streamId))
+        && run.recorders.hasMajority(this)) {
       exitProcess(1);
       return;
     }

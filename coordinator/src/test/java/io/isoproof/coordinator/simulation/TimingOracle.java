@@ -227,7 +227,8 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                 .flatMap(truth::streamNodes)
                 .noneMatch(node -> node.machine().equals(failure.machine()));
     boolean isReplaced =
-        failure.victim() == Victim.STANDBY || (failure.victim() == Victim.WORKER && !cutsOffAllWorkers(failure))
+        failure.victim() == Victim.STANDBY
+            || (failure.victim() == Victim.WORKER && !cutsOffAllWorkers(failure))
             || (failure.victim() == Victim.RECORDER && !overlapsOtherRecorderFailure(failure))
             || (failure.victim() == Victim.CHECKER
                 && run.fleet.layout != SimulatedFleet.Layout.LOCAL);
@@ -355,7 +356,12 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
     return failure.kind() == FailureKind.PARTITION
         && run.fleet.machines.stream()
             .filter(machine -> machine.roles.contains(Role.WORKER))
-            .allMatch(machine -> truth.hasFailure(failure.startMillis(), truth.getEndMillis(failure), other -> other.isLong() && other.machine().equals(machine)));
+            .allMatch(
+                machine ->
+                    truth.hasFailure(
+                        failure.startMillis(),
+                        truth.getEndMillis(failure),
+                        other -> other.isLong() && other.machine().equals(machine)));
   }
 
   /** Without a majority, no recorder is replaced. */

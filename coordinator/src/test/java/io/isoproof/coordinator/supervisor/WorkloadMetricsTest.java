@@ -14,28 +14,18 @@ class WorkloadMetricsTest {
   private final WorkloadMetrics metrics = new WorkloadMetrics();
 
   private void addStatus(long okCount, long nowMillis, long... latenciesMicros) {
+    addStatus(WorkerStatus.Phase.RUNNING, okCount, nowMillis, latenciesMicros);
+  }
+
+  private void addStatus(
+      WorkerStatus.Phase phase, long okCount, long nowMillis, long... latenciesMicros) {
     Histogram latencies = new Histogram(Histograms.SIGNIFICANT_DIGITS);
     LongStream.of(latenciesMicros).forEach(latencies::recordValue);
     String histogram = Histograms.encodeHistogram(latencies);
     metrics.addStatus(
         new WorkerStatus(
-            0,
-            WorkerStatus.Phase.RUNNING,
-            null,
-            okCount,
-            0,
-            0,
-            okCount,
-            0,
-            0,
-            histogram,
-            histogram,
-            null,
-            false,
-            true,
-            okCount,
-            nowMillis,
-            0),
+            0, phase, null, okCount, 0, 0, okCount, 0, 0, histogram, histogram, null, false, true,
+            okCount, nowMillis, 0),
         nowMillis);
   }
 
@@ -58,6 +48,14 @@ class WorkloadMetricsTest {
     }
     assertThat(metrics.takeCounts(3_000).okCount()).isZero();
     assertThat(metrics.takeTransactionLatency()).isEqualTo(MetricsSample.Latency.UNMEASURED);
+  }
+
+  @Test
+  void transactionsOfTheSweepDoNotMarkAProcessAsRunning() {
+    addStatus(WorkerStatus.Phase.IDLE, 10, 1_000);
+    assertThat(metrics.takeClusterProgress(1).getFirst().runningProcessCount()).isEqualTo(1);
+    addStatus(WorkerStatus.Phase.SWEEPING, 20, 2_000);
+    assertThat(metrics.takeClusterProgress(1).getFirst().runningProcessCount()).isZero();
   }
 
   @Test

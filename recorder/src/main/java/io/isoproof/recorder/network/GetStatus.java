@@ -3,9 +3,14 @@ package io.isoproof.recorder.network;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.transport.Request;
 import java.util.List;
+import java.util.Set;
 
-/** Asks a recorder for its status, and tells it whether the workload has ended. */
-record GetStatus(boolean workloadEnded) implements Request<GetStatus.Reply> {
+/**
+ * Asks a recorder for its status, and tells it whether the workload has ended, and which worker
+ * streams are closed.
+ */
+record GetStatus(boolean workloadEnded, Set<Integer> closedStreamIds)
+    implements Request<GetStatus.Reply> {
   record Reply(RecorderStatus status, List<Long> incarnations) implements IncarnationReply {
     @Override
     public int recorder() {

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -37,6 +38,7 @@ public final class NetworkControlClient implements ControlClient {
   private final ProtocolLoop loop;
   private final ControlSession session;
   private final Queue<CompletableFuture<?>> pendingResults = new ConcurrentLinkedQueue<>();
+  private final Set<Integer> closedStreamIds = ConcurrentHashMap.newKeySet();
   private volatile boolean workloadEnded;
 
   public NetworkControlClient(RecorderGroup group) {
@@ -77,7 +79,10 @@ public final class NetworkControlClient implements ControlClient {
         () -> {
           List<CompletableFuture<GetStatus.Reply>> requests =
               loop.getLinks().stream()
-                  .map(link -> link.sendRequest(new GetStatus(workloadEnded), timeout))
+                  .map(
+                      link ->
+                          link.sendRequest(
+                              new GetStatus(workloadEnded, Set.copyOf(closedStreamIds)), timeout))
                   .toList();
           return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
               .handle((_, _) -> collectStatuses(requests));
@@ -88,6 +93,13 @@ public final class NetworkControlClient implements ControlClient {
   public void announceWorkloadEnd() {
     workloadEnded = true;
     var _ = getStatuses(ANNOUNCEMENT_TIMEOUT);
+  }
+
+  @Override
+  public void closeWorkerStreams(Set<Integer> streamIds) {
+    if (closedStreamIds.addAll(streamIds)) {
+      var _ = getStatuses(ANNOUNCEMENT_TIMEOUT);
+    }
   }
 
   @Override

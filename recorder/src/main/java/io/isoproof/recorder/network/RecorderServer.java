@@ -19,6 +19,7 @@ import io.isoproof.recorder.storage.RecorderStore;
 import io.isoproof.recorder.storage.StoreOptions;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -116,7 +117,8 @@ public final class RecorderServer implements AutoCloseable {
         location.address(),
         request ->
             switch (request) {
-              case GetStatus(boolean workloadEnded) -> {
+              case GetStatus(boolean workloadEnded, Set<Integer> closedStreamIds) -> {
+                replica.closeWorkerStreams(closedStreamIds);
                 if (workloadEnded) {
                   replica.markWorkloadEnded();
                 }

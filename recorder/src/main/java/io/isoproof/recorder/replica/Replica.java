@@ -25,6 +25,7 @@ import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.protocol.StreamIds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,6 +66,7 @@ public final class Replica implements StateMachine {
   private final Set<Endpoint> summaryRecipients = new LinkedHashSet<>();
   private GroupState group;
   private boolean complete;
+  private final Set<Integer> closedStreamIds = new HashSet<>();
   private boolean workloadEnded;
   private State progress = State.WAITING_FOR_PEERS;
   private long progressNanos;
@@ -149,6 +151,13 @@ public final class Replica implements StateMachine {
     workloadEnded = true;
   }
 
+  /**
+   * Refuses their writers from now on, but not copies from peers. It is not stored, but repeated.
+   */
+  public void closeWorkerStreams(Set<Integer> streamIds) {
+    closedStreamIds.addAll(streamIds);
+  }
+
   /** Asks the writers to send, all together, at most one batch in {@code interval}. */
   public void setBatchInterval(Duration interval) {
     batchIntervalNanosPerWriter = interval.toNanos();
@@ -223,7 +232,7 @@ public final class Replica implements StateMachine {
   }
 
   private Message.AppendResult storeBatches(Append append) {
-    if (group.fence().isClosed(append.stream())) {
+    if (group.fence().isClosed(append.stream()) || closedStreamIds.contains(append.stream())) {
       return Message.AppendResult.FENCED;
     }
     catchUp.onWriterMessage(append.stream(), append.firstRetainedSequence());

@@ -108,7 +108,8 @@ public final class QuorumWriter implements StateMachine {
       return;
     }
     if (reply.result() == Message.AppendResult.FENCED) {
-      reportFailure(Reason.FENCED, reply, "it was fenced by a takeover or by the seal");
+      reportFailure(
+          Reason.FENCED, reply, "it was fenced by a takeover, the final sweep or the seal");
     } else if (reply.length() > (isStreamKnownUnused() ? batches.getEndSequence() : 0)) {
       reportFailure(
           Reason.STREAM_IN_USE, reply, "another writer appended " + reply.length() + " batches");

@@ -31,7 +31,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,6 +132,21 @@ final class RecorderServerTest {
 
     assertThat(appendBatches(8, 10).awaitAcknowledged(TIMEOUT)).isTrue();
     assertThat(events.workloadEnded).isTrue();
+  }
+
+  @Test
+  void closedWorkerStreamKeepsItsBatchesAndGetsNoMore() throws Exception {
+    startAllServers();
+    control.acquireEpoch(TIMEOUT).get();
+    StreamWriter writer = appendBatches(7, 10);
+    assertThat(writer.awaitAcknowledged(TIMEOUT)).isTrue();
+
+    control.closeWorkerStreams(Set.of(7));
+
+    assertThat(events.failure.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).getReason())
+        .isEqualTo(Reason.FENCED);
+    assertThat(appendBatches(8, 5).awaitAcknowledged(TIMEOUT)).isTrue();
+    assertThat(control.sealRun(TIMEOUT).get()).isEqualTo(Map.of(7, 10L, 8, 5L));
   }
 
   @Test
