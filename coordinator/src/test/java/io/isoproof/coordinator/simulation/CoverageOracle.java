@@ -160,11 +160,13 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         duration);
   }
 
-  /** Returns for how much of the plan the busiest worker process committed. */
+  /** Returns for how long the busiest worker process committed, or 0 if that may follow a stop. */
   private long measureCommittingMillis() {
-    return truth.observer.planCommitsByWorker.values().stream()
-        .mapToLong(commits -> commits.measureMillis(0, run.configuration.duration().toMillis()))
-        .reduce(0, Math::max);
+    return run.isStoppedByUser()
+        ? 0
+        : truth.observer.planCommitsByWorker.values().stream()
+            .mapToLong(commits -> commits.measureMillis(0, run.configuration.duration().toMillis()))
+            .reduce(0, Math::max);
   }
 
   private void checkConvergence(List<HealthCheck> checks) {

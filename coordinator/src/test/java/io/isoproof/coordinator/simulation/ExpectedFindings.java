@@ -325,6 +325,7 @@ record ExpectedFindings(RunTruth truth) {
                         fault.specification().computeClusterIndex() == database.clusterIndex
                             && truth.observer.lateHealIds.contains(fault.id()));
     return needsWrites
+        || (truth.losesHalfOfNodes(database) && (!database.pinsReads || isDiverged(node)))
         || healsLate
         || isCutShort
         || endsBeforeLastPage(database)
