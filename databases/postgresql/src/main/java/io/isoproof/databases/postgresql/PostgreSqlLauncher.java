@@ -23,9 +23,13 @@ record PostgreSqlLauncher(Cluster cluster, Installation installation) implements
   /** Requests a fast shutdown. After SIGTERM, the server would wait for its clients to leave. */
   private static final String STOP_SIGNAL = "INT";
 
+  /** PostgreSQL's default, which remains as a reserve for the senders of crashed replicas. */
+  private static final int DEFAULT_REPLICATION_LIMIT = 10;
+
   @Override
   public NodeCommand prepareStart(Node node, Path directory, boolean firstStart)
       throws IOException {
+    int replicaCount = cluster.nodes().size() - 1;
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -42,6 +46,9 @@ record PostgreSqlLauncher(Cluster cluster, Installation installation) implements
                 "--log_error_verbosity=terse",
                 // A killed server would leave its segments in /dev/shm instead of its directory.
                 "--dynamic_shared_memory_type=mmap",
+                // Each replica has a slot, and two senders during pg_basebackup.
+                "--max_replication_slots=" + (DEFAULT_REPLICATION_LIMIT + replicaCount),
+                "--max_wal_senders=" + (DEFAULT_REPLICATION_LIMIT + 2 * replicaCount),
                 "--hot_standby_feedback=on",
                 "--wal_retrieve_retry_interval=200ms"));
     command.addAll(CommonOptions.getServerArguments(cluster, LOG_REDIRECTION));

@@ -4,13 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.isoproof.api.Cluster;
+import io.isoproof.api.Node;
+import io.isoproof.api.NodeCommand;
+import io.isoproof.databases.common.Installation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,6 +45,23 @@ class PostgreSqlPluginTest {
         .filteredOn(
             state -> profile.isCommitRejection(new SQLException("could not serialize", state)))
         .containsExactlyInAnyOrderElementsOf(profile.abortStates());
+  }
+
+  @Test
+  void primaryHasASlotAndTwoSendersForEachReplica(@TempDir Path directory) throws IOException {
+    Files.createFile(Files.createDirectory(directory.resolve("bin")).resolve("postgres"));
+    List<Node> nodes =
+        IntStream.range(0, 12)
+            .mapToObj(index -> new Node(index, "n" + (index + 1), "127.0.0.1", 5432 + index))
+            .toList();
+    var launcher =
+        new PostgreSqlLauncher(
+            new Cluster("run", nodes, Map.of("database", "test", "user", "test")),
+            new Installation("postgresql-18", directory));
+
+    var command = (NodeCommand.Foreground) launcher.prepareStart(nodes.getFirst(), directory, true);
+
+    assertThat(command.arguments()).contains("--max_replication_slots=21", "--max_wal_senders=32");
   }
 
   @Test
