@@ -6,6 +6,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
 import io.isoproof.conformance.proxy.FaultProxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -45,10 +46,10 @@ public record ConformanceSuite(
           && runCheck("commit", transactions::checkCommit)) {
         runCheck("operation-order", transactions::checkOperationOrder);
         runCheck("large-numbers", transactions::checkLargeNumbers);
-        runCheck(
-            "pinned-reads",
-            new PinnedReadCheck(plugin, cluster, database, calls, lists)::checkPinnedReads);
-        if (runCheck("bulk-read", transactions::checkBulkRead)) {
+        List<Node> pinnedNodes = new ArrayList<>();
+        PinnedReadCheck pinnedReads = new PinnedReadCheck(plugin, cluster, database, calls, lists);
+        runCheck("pinned-reads", () -> pinnedReads.checkPinnedReads(pinnedNodes));
+        if (runCheck("bulk-read", () -> transactions.checkBulkRead(calls, pinnedNodes))) {
           runFaultChecks(lists);
         }
         runCheck("run-isolation", () -> lifecycle.checkRunIsolation(lists));

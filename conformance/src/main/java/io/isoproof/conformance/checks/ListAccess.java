@@ -5,6 +5,7 @@ import io.isoproof.api.Database;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,16 +19,38 @@ final class ListAccess {
   /** The largest transaction of a run's final sweep. */
   static final int MAX_READ_COUNT = 1_000;
 
+  private static final int MAX_PRINTED_ELEMENT_COUNT = 20;
+
+  private interface ClientFactory {
+    Client openClient(Node node, Duration timeout) throws Exception;
+  }
+
   private final Database database;
+  private final ClientFactory clientFactory;
   private final List<Node> nodes;
   private final PluginCalls calls;
   private final AtomicInteger attemptCount = new AtomicInteger();
   private final AtomicLong lastKey = new AtomicLong();
 
   ListAccess(Database database, List<Node> nodes, PluginCalls calls) {
+    this(database, database::openClient, nodes, calls);
+  }
+
+  private ListAccess(
+      Database database, ClientFactory clientFactory, List<Node> nodes, PluginCalls calls) {
     this.database = database;
+    this.clientFactory = clientFactory;
     this.nodes = nodes;
     this.calls = calls;
+  }
+
+  /** Returns an instance for reads only, which uses the pinned clients of {@code node}. */
+  ListAccess pinToNode(Node node) {
+    return new ListAccess(
+        database,
+        (target, timeout) -> database.openPinnedClient(target, timeout).orElseThrow(),
+        List.of(node),
+        calls);
   }
 
   /** Returns a key that no earlier call returned. */
@@ -45,7 +68,7 @@ final class ListAccess {
         () -> {
           Node node = nodes.get(attemptCount.getAndIncrement() % nodes.size());
           Transaction transaction = new Transaction(operationsOfKey.apply(allocateKey()), node);
-          try (Client client = database.openClient(node, calls.transactionTimeout())) {
+          try (Client client = clientFactory.openClient(node, calls.transactionTimeout())) {
             client.executeTransaction(transaction);
           }
           return transaction.getOperations();
@@ -57,6 +80,33 @@ final class ListAccess {
     return commitTransaction(key -> List.of(new MicroOperation.Append(key, element)))
         .getFirst()
         .key();
+  }
+
+  /**
+   * Commits the appends of {@code elements} to a new key, {@code batchSize} in each transaction,
+   * and returns that key. One client sends them all, so that replication lag cannot reorder them.
+   */
+  long writeList(List<Long> elements, int batchSize) throws Exception {
+    List<List<Long>> batches = elements.stream().gather(Gatherers.windowFixed(batchSize)).toList();
+    AtomicLong key = new AtomicLong();
+    calls.runWithRetries(
+        calls.transactionTimeout().multipliedBy(batches.size()),
+        () -> {
+          Node node = nodes.get(attemptCount.getAndIncrement() % nodes.size());
+          long newKey = allocateKey();
+          try (Client client = clientFactory.openClient(node, calls.transactionTimeout())) {
+            for (List<Long> batch : batches) {
+              client.executeTransaction(
+                  new Transaction(
+                      batch.stream()
+                          .map(element -> new MicroOperation.Append(newKey, element))
+                          .toList(),
+                      node));
+            }
+          }
+          key.set(newKey);
+        });
+    return key.get();
   }
 
   /** Returns the list of each key, in the order of {@code keys}. */
@@ -84,9 +134,19 @@ final class ListAccess {
       if (!actual.get(index).equals(expected.get(index))) {
         throw new ContractViolationException(
             "the read of key %d returned %s, expected %s. %s"
-                .formatted(keys.get(index), actual.get(index), expected.get(index), remedy));
+                .formatted(
+                    keys.get(index),
+                    describeList(actual.get(index)),
+                    describeList(expected.get(index)),
+                    remedy));
       }
     }
+  }
+
+  private static String describeList(List<Long> list) {
+    return list.size() <= MAX_PRINTED_ELEMENT_COUNT
+        ? list.toString()
+        : "%d elements from %d to %d".formatted(list.size(), list.getFirst(), list.getLast());
   }
 
   static List<List<Long>> getReadResults(List<MicroOperation> operations)

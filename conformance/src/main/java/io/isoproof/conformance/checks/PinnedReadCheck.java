@@ -21,21 +21,21 @@ record PinnedReadCheck(
     ListAccess lists) {
   private static final long ELEMENT = 1;
 
-  /** Returns the evidence. */
-  String checkPinnedReads() throws Exception {
+  /** Returns the evidence, and adds the nodes whose pinned reads pass to {@code pinnedNodes}. */
+  String checkPinnedReads(List<Node> pinnedNodes) throws Exception {
     long key = lists.appendToNewKey(ELEMENT);
-    List<String> pinnedNodeNames = new ArrayList<>();
     List<Node> unreadableNodes = calls.callWithRetries(database::findUnreadableNodes);
     for (Node node : cluster.nodes()) {
       if (!unreadableNodes.contains(node)
           && calls.callWithRetries(() -> verifyElementIfPinned(node, key))) {
         requireNoRouting(node, key);
-        pinnedNodeNames.add(node.name());
+        pinnedNodes.add(node);
       }
     }
-    return pinnedNodeNames.isEmpty()
+    return pinnedNodes.isEmpty()
         ? "the plugin pins no reads, so the final sweep does not examine each replica"
-        : pinnedNodeNames + " each return a committed append, and no other node answers for them";
+        : pinnedNodes.stream().map(Node::name).toList()
+            + " each return a committed append, and no other node answers for them";
   }
 
   /** Returns false if the plugin pins no reads to {@code node}. */

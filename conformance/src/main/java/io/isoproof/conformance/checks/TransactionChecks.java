@@ -2,6 +2,7 @@ package io.isoproof.conformance.checks;
 
 import io.isoproof.api.MicroOperation.Append;
 import io.isoproof.api.MicroOperation.Read;
+import io.isoproof.api.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -13,6 +14,9 @@ record TransactionChecks(ListAccess lists) {
 
   /** The appends of each transaction that writes the keys of the bulk read. */
   private static final int BULK_APPEND_COUNT = 20;
+
+  /** Exceeds the usual page of 1,000 rows, and as text the usual limits up to 4,096 bytes. */
+  private static final int LONG_LIST_LENGTH = 1_100;
 
   String checkReadResults() throws Exception {
     lists.requireLists(
@@ -65,23 +69,51 @@ record TransactionChecks(ListAccess lists) {
     return "keys and elements keep 64 bits";
   }
 
-  String checkBulkRead() throws Exception {
+  /** Also reads through the pinned clients of {@code pinnedNodes}, as the final sweep does. */
+  String checkBulkRead(PluginCalls calls, List<Node> pinnedNodes) throws Exception {
+    List<Long> longList = LongStream.rangeClosed(1, LONG_LIST_LENGTH).boxed().toList();
+    long longListKey = lists.writeList(longList, BULK_APPEND_COUNT);
     List<Long> keys = new ArrayList<>();
     while (keys.size() < ListAccess.MAX_READ_COUNT) {
       lists
           .commitTransaction(_ -> createAppendsToNewKeys())
           .forEach(append -> keys.add(append.key()));
     }
+    requireBulkReads(lists, keys, longListKey, longList, "");
+    for (Node node : pinnedNodes) {
+      String prefix = "This read was pinned to " + node.name() + ". ";
+      // The node may be a replica that lags.
+      calls.runWithRetries(
+          calls.retryTimeout().multipliedBy(3),
+          () -> requireBulkReads(lists.pinToNode(node), keys, longListKey, longList, prefix));
+    }
+    return "one transaction reads %d keys, as in the final sweep, or a list of %d elements"
+        .formatted(keys.size(), LONG_LIST_LENGTH);
+  }
+
+  private void requireBulkReads(
+      ListAccess reader,
+      List<Long> writtenKeys,
+      long longListKey,
+      List<Long> longList,
+      String remedyPrefix)
+      throws Exception {
+    List<Long> keys = new ArrayList<>(writtenKeys);
     List<List<Long>> expected = new ArrayList<>(keys.stream().map(List::of).toList());
-    String remedy = "Fetch every page of a bulk query, and match its rows to the reads by key.";
-    lists.requireLists(keys.reversed(), expected.reversed(), remedy);
+    String remedy =
+        remedyPrefix + "Fetch every page of a bulk query, and match its rows to the reads by key.";
+    reader.requireLists(keys.reversed(), expected.reversed(), remedy);
     // A missing key has no row, which shifts the later rows.
     for (int index = 0; index < keys.size(); index += 3) {
       keys.set(index, lists.allocateKey());
       expected.set(index, List.of());
     }
-    lists.requireLists(keys, expected, remedy);
-    return "one transaction reads " + keys.size() + " keys, as in the final sweep";
+    reader.requireLists(keys, expected, remedy);
+    reader.requireLists(
+        List.of(longListKey),
+        List.of(longList),
+        remedyPrefix
+            + "Store and return the whole list, without a limit on its rows or its length.");
   }
 
   /** Each element equals its key. */

@@ -140,6 +140,9 @@ final class ListClient implements Client {
                         ? (long) Double.parseDouble(word)
                         : Long.parseLong(word))
             .toArray();
+    if (defect == PluginDefect.FIRST_ELEMENTS_ONLY) {
+      elements = Arrays.copyOf(elements, Math.min(elements.length, MAX_ROW_COUNT));
+    }
     if (defect == PluginDefect.SORTED_ELEMENTS) {
       Arrays.sort(elements);
     }

@@ -38,7 +38,9 @@ record ListPlugin(PluginDefect defect, Node serverNode) implements DatabasePlugi
       public Optional<Client> openPinnedClient(Node node, Duration timeout) throws IOException {
         return Optional.of(
             new ListClient(
-                defect,
+                defect == PluginDefect.PINNED_FIRST_PAGE_ONLY
+                    ? PluginDefect.FIRST_PAGE_ONLY
+                    : defect,
                 defect == PluginDefect.ROUTED_PINNED_READ ? serverNode : node,
                 timeout,
                 defect == PluginDefect.PINNED_READ_WITHOUT_DATA ? "empty:" : table + ":"));

@@ -27,6 +27,8 @@ enum PluginDefect {
   INTACT_ELEMENT_AS_CORRUPT("commit"),
   FIRST_PAGE_ONLY("bulk-read"),
   FIRST_ROWS_ONLY("bulk-read"),
+  FIRST_ELEMENTS_ONLY("bulk-read"),
+  PINNED_FIRST_PAGE_ONLY("bulk-read"),
   FIXED_TABLE_NAME("run-isolation"),
   TEAR_DOWN_BY_PREFIX("run-isolation"),
   FAILING_TEAR_DOWN("run-isolation tear-down"),
