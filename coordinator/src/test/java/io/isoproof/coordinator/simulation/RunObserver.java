@@ -5,6 +5,7 @@ import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunPhase;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -60,9 +61,6 @@ final class RunObserver {
 
   long firstRecordMillis = -1;
 
-  /** The plan's latest time at which a worker process committed, on its own clock. */
-  long lastPlanCommitMillis;
-
   /** When each cluster first finished its sweep. */
   final Map<Integer, Long> firstSweptMillisByCluster = new HashMap<>();
 
@@ -100,6 +98,7 @@ final class RunObserver {
   private final Set<Long> confirmedFaultIds = new HashSet<>();
   private final Set<Integer> sweptClusters = new HashSet<>();
   private final Set<ClusterSwept> loggedSweeps = new HashSet<>();
+  private final Map<Integer, Collection<String>> stuckNodesByFaultId = new HashMap<>();
   private boolean hasFinalStopStarted;
   private boolean stopped;
 
@@ -146,7 +145,7 @@ final class RunObserver {
   /** Takes a commit's time on the clock of its worker, which a pause of the plan does not stop. */
   void observePlanCommit(SimulatedWorker worker, long workloadMillis) {
     planCommitsByWorker.computeIfAbsent(worker, _ -> new TickSet()).addSample(workloadMillis, true);
-    lastPlanCommitMillis = Math.max(lastPlanCommitMillis, workloadMillis);
+
     TickSet commits = getSamples(worker.database).planCommits();
     commits.addSample(workloadMillis, true);
     commits.addSample(
@@ -166,7 +165,7 @@ final class RunObserver {
     firstRecordMillis = firstRecordMillis < 0 ? logEndMillis : firstRecordMillis;
     hasFinalStopStarted |= record instanceof ControlRecord.FinalStopStarted;
     if (record instanceof FaultRecord fault
-        && fault.state() == FaultState.HEALED
+        && endsOnSomeNode(fault)
         && sweptClusters.contains(fault.specification().computeClusterIndex())
         && (hasFinalStopStarted || run.recorders.areWorkerStreamsClosed() || !hasFinalStop())) {
       lateHealIds.add(fault.id());
@@ -194,6 +193,13 @@ final class RunObserver {
       workloadEndMillis = logEndMillis;
       attemptStartMillis = logEndMillis;
     }
+  }
+
+  /** Returns whether {@code fault} is healed, or no longer stuck on one of its nodes. */
+  private boolean endsOnSomeNode(FaultRecord fault) {
+    Collection<String> earlierNodes = stuckNodesByFaultId.put(fault.id(), fault.listStuckNodes());
+    return fault.state() == FaultState.HEALED
+        || (earlierNodes != null && !fault.listStuckNodes().containsAll(earlierNodes));
   }
 
   private boolean hasFinalStop() {

@@ -156,8 +156,8 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
   }
 
   private TaskResult confirmKeys(WorkerRequest.AppendAndRead confirmation) {
-    List<Integer> lengths = new ArrayList<>();
-    for (long key : confirmation.keys()) {
+    List<Integer> lengths = worker.taskLengths;
+    for (long key : confirmation.keys().subList(lengths.size(), confirmation.keys().size())) {
       Invariants.require(
           !IntStream.range(0, worker.database.nodeCount)
               .allMatch(index -> worker.database.failsRead.test(index, key)),
@@ -181,7 +181,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     }
     return new TaskResult(
         confirmation.taskId(),
-        lengths,
+        List.copyOf(lengths),
         worker.taskAppends.stream()
             .map(append -> ((MicroOperation.Append) append).value())
             .collect(Collectors.toSet()),

@@ -10,6 +10,7 @@ import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.workload.generator.KeySpace;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,32 @@ class UnreadableKeyScenarioTest {
   void unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss() {
     pageKeyCount = 1;
     expectLossAfterManyUnreadableKeys();
+  }
+
+  @Test
+  void transientFailureOfARereadHidesNoLossAfterEveryNodeHasTimedOut() {
+    AtomicInteger failureCount = new AtomicInteger();
+    runSweep(
+        DatabaseDefect.LOST_WRITE,
+        1_000,
+        (_, key) -> key == 0 || (hasListedKeys() && failureCount.incrementAndGet() <= 30),
+        Kind.INVALID);
+  }
+
+  @Test
+  void rereadsEndIfTheDatabaseStopsAnsweringForKeysThatItHasServed() {
+    pageKeyCount = 1;
+
+    ClusterSwept result =
+        runSweep(DatabaseDefect.HIDES_LAST_APPENDS, 1_000, (_, _) -> hasListedKeys(), Kind.UNKNOWN);
+
+    assertThat(result.failure()).contains("has no node that answers");
+    assertThat(result.durationMillis()).isLessThan(190_000);
+  }
+
+  private boolean hasListedKeys() {
+    return fleet.runsById.values().stream()
+        .anyMatch(run -> !run.history.clustersByQueryId.isEmpty());
   }
 
   @Test

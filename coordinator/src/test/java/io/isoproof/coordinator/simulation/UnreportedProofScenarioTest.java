@@ -34,6 +34,40 @@ class UnreportedProofScenarioTest extends SweepScenario {
         .doesNotContain("The results are incomplete");
   }
 
+  @Test
+  void healWritesTheProofsThatAnInvalidRunLacks() {
+    startRun(DatabaseDefect.ANOMALY);
+    fleet.machines.forEach(machine -> machine.finalCheckMillis = 1_000);
+    run.scheduleInPhase(RunPhase.CHECKING, 0, () -> setDisksFull(true));
+    awaitOutcome(Kind.INVALID);
+    setDisksFull(false);
+
+    assertThat(run.healRun()).isTrue();
+
+    awaitOutcome(Kind.INVALID);
+    assertThat(run.needsHeal()).isFalse();
+  }
+
+  @Test
+  void healWithoutAnyAgentDoesNotWaitForTheCheckTimeout() {
+    startRunWithSlowFinalCheck(DatabaseDefect.NONE);
+    awaitOutcome(Kind.UNKNOWN);
+    fleet.machines.stream()
+        .filter(machine -> machine.getAgent() != null)
+        .forEach(SimulatedMachine::cutPower);
+    long startMillis = simulator.getNowMillis();
+
+    assertThat(run.healRun()).isTrue();
+
+    assertThat(simulator.getNowMillis() - startMillis)
+        .isLessThan(run.configuration.timeouts().check().toMillis());
+    assertThat(run.needsHeal()).isTrue();
+  }
+
+  private void setDisksFull(boolean diskFull) {
+    fleet.machines.forEach(machine -> machine.diskFull = diskFull);
+  }
+
   private void hangCheckersPeriodically() {
     fleet.listProcesses(SimulatedChecker.class).forEach(checker -> checker.hung = true);
     simulator.scheduleAction(1_000, this::hangCheckersPeriodically);
