@@ -313,7 +313,9 @@ final class RunTruth {
       case MACHINE ->
           switch (failure.kind()) {
             case CRASH, EMPTY_DISK, HANG, PARTITION -> hasStandby || !hitsCoordinator;
-            case FULL_DISK -> !failure.isLong();
+            // Results that do not fit are left to a heal.
+            case FULL_DISK ->
+                !failure.isLong() && getEndMillis(failure) < observer.sealRequestMillis;
             case LOW_SPACE, FAILING_UNDO, REFUSAL, BROKEN_ROUTE -> true;
           };
       case COORDINATOR, STANDBY -> hasStandby || failure.kind() != FailureKind.PARTITION;
