@@ -48,6 +48,7 @@ final class ReadTask {
     SessionThreads.runSessions(
         context,
         sessionsPerNode * targets.size(),
+        isCancelled,
         session ->
             new NodeReader(context, session, assignments.next(), chunkSize, isCancelled)::readKeys);
     return TaskResult.ofReads(

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class Session {
   private final Watchdog.Guard guard;
   private final BiConsumer<Invocation, Completion> completionRecorder;
   private final int workerIndex;
+  private final BooleanSupplier isCancelled;
   private Node node;
   private long processId;
   private @Nullable Client client;
@@ -48,8 +50,9 @@ final class Session {
       long startMicros,
       BiConsumer<Invocation, Completion> recorder) {}
 
-  Session(WorkerContext context, int workerIndex) {
+  Session(WorkerContext context, int workerIndex, BooleanSupplier isCancelled) {
     this.context = context;
+    this.isCancelled = isCancelled;
     this.workerIndex = workerIndex;
     completionRecorder = context::recordCompletion;
     guard = context.watchdog.openGuard();
@@ -152,9 +155,17 @@ final class Session {
     return false;
   }
 
-  /** Waits until {@code invocation} is recorded, then runs it. Requires an open client. */
+  /**
+   * Waits until {@code invocation} is recorded, then runs it. Requires an open client. If the task
+   * has been cancelled by then, cancels the invocation and returns {@link Outcome#FAIL}.
+   */
   Outcome runInvocation(Invocation invocation) throws InterruptedException {
     context.log.awaitRecorded(invocation);
+    // The final sweep does not wait for a process that cannot record, and may have ended.
+    if (isCancelled.getAsBoolean()) {
+      context.log.addCancellation(invocation);
+      return Outcome.FAIL;
+    }
     return runImmediately(invocation, completionRecorder);
   }
 

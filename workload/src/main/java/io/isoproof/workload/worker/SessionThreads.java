@@ -5,6 +5,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -32,14 +33,18 @@ final class SessionThreads {
    *     must keep its progress outside its stack.
    */
   static void runSessions(
-      WorkerContext context, int sessionCount, Function<Session, Step> loopFactory)
+      WorkerContext context,
+      int sessionCount,
+      BooleanSupplier isCancelled,
+      Function<Session, Step> loopFactory)
       throws InterruptedException {
     SessionThreads threads = new SessionThreads();
     for (int index = 0; index < sessionCount; index++) {
       Session session =
           new Session(
               context,
-              context.parameters.firstWorkerIndex() + index % context.parameters.workerCount());
+              context.parameters.firstWorkerIndex() + index % context.parameters.workerCount(),
+              isCancelled);
       threads.startSession(session, loopFactory.apply(session));
     }
     while (threads.runningCount > 0) {

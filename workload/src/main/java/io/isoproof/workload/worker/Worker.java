@@ -79,6 +79,7 @@ final class Worker {
     SessionThreads.runSessions(
         context,
         context.parameters.workerCount(),
+        isCancelled,
         session -> new Worker(context, session, originNanos, isCancelled)::runTransactions);
   }
 

@@ -46,6 +46,7 @@ final class WriteProbes {
     SessionThreads.runSessions(
         context,
         1,
+        isCancelled,
         session ->
             () -> {
               while (!committed.get() && !isCancelled.getAsBoolean()) {
@@ -67,6 +68,7 @@ final class WriteProbes {
     SessionThreads.runSessions(
         context,
         1,
+        isCancelled,
         session ->
             () -> {
               while (!pendingKeys.isEmpty() && !isCancelled.getAsBoolean()) {

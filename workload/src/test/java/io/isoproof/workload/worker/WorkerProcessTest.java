@@ -152,6 +152,48 @@ class WorkerProcessTest {
     exitProcess();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void workloadCancelsInvocationsThatAreRecordedAfterItsEnd(boolean getsStopRequest)
+      throws Exception {
+    startWorkload(0, 100);
+    writer.majority.acquire();
+
+    assertNoTransactionAfterRecordingStall(
+        getsStopRequest
+            ? () -> process.submitRequest(new WorkerRequest.Stop())
+            : writer.listener::onWorkloadEnded);
+  }
+
+  @Test
+  void confirmationCancelsAnAppendThatIsRecordedAfterAStopRequest() throws Exception {
+    startWorkload(0, 1);
+    runProbe();
+    // The task opens its client just before it records its append.
+    plugin.callListener =
+        method -> {
+          if (method.equals("openClient")) {
+            writer.majority.acquireUninterruptibly();
+          }
+        };
+    process.submitRequest(new WorkerRequest.AppendAndRead(++lastTaskId, List.of(MARKER_KEY)));
+
+    assertNoTransactionAfterRecordingStall(() -> process.submitRequest(new WorkerRequest.Stop()));
+  }
+
+  /** Runs {@code cancelTask} while the sessions wait for {@code writer.majority}. */
+  private void assertNoTransactionAfterRecordingStall(Runnable cancelTask) throws Exception {
+    waitUntil(() -> lastStatus != null && lastStatus.recordingStalled());
+    cancelTask.run();
+    long expectedCount = plugin.transactionCount.get();
+    writer.majority.release();
+    exitProcess();
+
+    assertThat(plugin.transactionCount).hasValue(expectedCount);
+    assertThat(writer.endedInvocations.stream().sorted().toList())
+        .isEqualTo(LongStream.range(0, writer.invocationCount.get()).boxed().toList());
+  }
+
   @Test
   void unclassifiedErrorIsIndeterminateWithANewProcessAndNoSecret() throws Exception {
     plugin.interceptor =
