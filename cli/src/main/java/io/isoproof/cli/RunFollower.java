@@ -107,9 +107,18 @@ final class RunFollower {
     return reader.isCutOff();
   }
 
-  /** Replaces any unanswered request. Its batches are read while the current step still runs. */
+  /**
+   * Replaces any unanswered request. Its batches are read while the current step still runs.
+   *
+   * @throws IllegalStateException if {@code request} is a query, and an earlier coordinator has
+   *     ended the history without a seal. Only a new checker can answer it
+   */
   void submitRequest(CheckerMessage request) {
     if (request instanceof CheckerMessage.Query query) {
+      FinishCheck earlierFinish = lastFinishRequest;
+      if (earlierFinish != null && earlierFinish.sealedLengths() == null) {
+        throw new IllegalStateException("the run has been resumed, so the check must start again");
+      }
       reader.requireLengths(query.batchCounts());
     } else if (request instanceof FinishCheck finish && !finish.equals(lastFinishRequest)) {
       lastFinishRequest = finish;

@@ -29,7 +29,8 @@ public record Supervisors(
     var sampler = new MetricsSampler(context, metrics, recorders);
     var nodes = new NodeSupervisor(context, predecessorLog, sampler::getElapsedMillis);
     var workers =
-        new WorkerSupervisor(context, exitMonitor, metrics, predecessorLog.getWorkerAssignments());
+        new WorkerSupervisor(
+            context, exitMonitor, recorders, metrics, predecessorLog.getWorkerAssignments());
     var checker =
         new CheckerSupervisor(
             context, recorders, exitMonitor, predecessorLog.getAnnouncedAnomalyTypes());

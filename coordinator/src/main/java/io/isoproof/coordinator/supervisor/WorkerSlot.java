@@ -46,6 +46,7 @@ public final class WorkerSlot {
   private final Throttle resendThrottle;
   private final Set<String> formerHosts = new HashSet<>();
   private final List<Integer> formerStreamIds = new ArrayList<>();
+  private final Set<Integer> orphanedStreamIds = new HashSet<>();
   private @Nullable String agentName;
   private @Nullable WorkerStatus status;
   private @Nullable WorkerRequest lastRequest;
@@ -74,6 +75,9 @@ public final class WorkerSlot {
 
   /** When the process last committed, or had a known reason not to. */
   private long commitMillis;
+
+  /** When the incarnation was first asked to start the workload, on the process's clock. */
+  private long startRequestClockMillis = Long.MAX_VALUE;
 
   private boolean failedSinceCommit;
   private boolean movedSinceCommit;
@@ -122,6 +126,11 @@ public final class WorkerSlot {
     return List.copyOf(formerStreamIds);
   }
 
+  /** Returns the former streams whose agents were away while their machines still answered. */
+  Set<Integer> listOrphanedStreamIds() {
+    return Set.copyOf(orphanedStreamIds);
+  }
+
   /** Returns the assigned agent, unless it is away. */
   Optional<String> findAgentName() {
     return Optional.ofNullable(agentName).filter(agent -> !context.isAgentAway(agent));
@@ -154,6 +163,7 @@ public final class WorkerSlot {
     streamId = assignment.streamId();
     status = null;
     lastRequest = null;
+    startRequestClockMillis = Long.MAX_VALUE;
     moved = false;
     silenceStartMillis = context.getClockMillis();
   }
@@ -168,6 +178,13 @@ public final class WorkerSlot {
 
   /** Logs {@code assignment} first, so that no later coordinator reuses its stream ID. */
   void startIncarnation(ControlRecord.WorkerAssigned assignment, ExitMonitor exitMonitor) {
+    if (agentName != null
+        && context.isAgentAway(agentName)
+        && !context.machines().isSilent(agentName)) {
+      // The process may still run at its rate, and catching up would then exceed the target.
+      orphanedStreamIds.add(streamId);
+      resetLag();
+    }
     applyAssignment(assignment);
     isStarting = true;
     awaitingLog = true;
@@ -318,6 +335,7 @@ public final class WorkerSlot {
       return;
     }
     long nowMillis = context.getClockMillis();
+    startRequestClockMillis = Math.min(startRequestClockMillis, nowMillis + clockOffsetMillis);
     sendRequest(
         new WorkerRequest.Start(
             nowMillis - (long) scheduleMillis,
@@ -327,6 +345,17 @@ public final class WorkerSlot {
                     && firstWorkerIndex == clusterShare.firstWorkerIndex()
                 ? KeySpace.computeMarkerKey(getClusterIndex(), context.run().runId())
                 : null));
+  }
+
+  /**
+   * Returns whether the process is idle before the workload's end, long after {@link #sendStart}.
+   * It ignores that request once a coordinator has stopped it, even one that could not log that.
+   */
+  boolean ignoresStart() {
+    return status != null
+        && isIdle()
+        && status.workloadMillis() < context.getConfiguration().duration().toMillis()
+        && status.clockMillis() - STATUS_TIMEOUT_MILLIS > startRequestClockMillis;
   }
 
   /** Returns when the process last committed a transaction or swept a key. */
@@ -383,8 +412,12 @@ public final class WorkerSlot {
         .ifPresent(agent -> agent.postRequest(new AgentRequest.StopProcess(name, timeout)));
   }
 
+  public boolean isRecordingStalled() {
+    return status != null && status.recordingStalled();
+  }
+
   boolean canRecord() {
-    return status != null && isResponsive() && !status.recordingStalled();
+    return isResponsive() && !isRecordingStalled();
   }
 
   /** Returns whether the process can record, and has not been silent for the stall timeout. */

@@ -42,6 +42,7 @@ public final class WorkerSupervisor {
 
   private final RunContext context;
   private final ExitMonitor exitMonitor;
+  private final RecorderSupervisor recorders;
   private final WorkloadMetrics metrics;
   private final List<WorkerSlot> processes = new ArrayList<>();
   private final NavigableMap<Integer, WorkerSlot> processesByStream = new TreeMap<>();
@@ -57,10 +58,12 @@ public final class WorkerSupervisor {
   WorkerSupervisor(
       RunContext context,
       ExitMonitor exitMonitor,
+      RecorderSupervisor recorders,
       WorkloadMetrics metrics,
       List<WorkerAssigned> loggedAssignments) {
     this.context = context;
     this.exitMonitor = exitMonitor;
+    this.recorders = recorders;
     this.metrics = metrics;
     agents = new WorkerAgents(context);
     backlogs = new ReportBacklogs(context);
@@ -369,6 +372,9 @@ public final class WorkerSupervisor {
       }
       if (process.findAgentName().filter(agent.getName()::equals).isPresent()) {
         process.updateStatus(status, backlogEndMillis);
+        if (status.appendOkCount() > 0) {
+          recorders.closeWorkerStreams(process.listOrphanedStreamIds());
+        }
         enforceMode(process, status.phase());
       } else {
         // The process was replaced while its agent was unreachable or cut off.
@@ -384,6 +390,8 @@ public final class WorkerSupervisor {
   private void enforceMode(WorkerSlot process, WorkerStatus.Phase phase) {
     if (!isClusterStarted(process)) {
       process.resetLag();
+    } else if (mode == Mode.INVOKING && process.ignoresStart()) {
+      process.stopProcess(STOP_TIMEOUT);
     } else if (mode == Mode.INVOKING && phase == WorkerStatus.Phase.IDLE) {
       process.sendStart(workloadStartMillis);
     } else if (mode == Mode.STOPPED && phase == WorkerStatus.Phase.RUNNING) {

@@ -129,19 +129,21 @@ final class WorkerTasks {
   }
 
   /**
-   * Returns the streams whose processes may resume an append at any time: the replaced ones, and
-   * those that have stopped reporting in the workload or in the last removed task.
+   * Returns the streams whose processes may record an append at any time: the replaced ones, those
+   * that have stopped reporting in the workload or in the last removed task, and those that have
+   * not finished a task because they cannot record.
    */
   Set<Integer> listUnstoppedStreamIds() {
     Set<Integer> streamIds = new HashSet<>();
     for (WorkerSlot process : processes) {
       streamIds.addAll(process.listFormerStreamIds());
       if (process.getStreamId() >= 0
-          && process.isStatusOverdue()
-          && (!process.isIdle()
-              || cancelledAssignments.stream()
-                  .map(Assignment::process)
-                  .anyMatch(process::equals))) {
+          && (process.isIdle()
+              ? process.isStatusOverdue()
+                  && cancelledAssignments.stream()
+                      .map(Assignment::process)
+                      .anyMatch(process::equals)
+              : process.isStatusOverdue() || process.isRecordingStalled())) {
         streamIds.add(process.getStreamId());
       }
     }

@@ -64,6 +64,25 @@ class SilentProcessScenarioTest extends SweepScenario {
   }
 
   @Test
+  void lateAppendOfAWorkerThatCannotRecordIsNoLostWrite() {
+    startTwoWorkers();
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        29_000,
+        () -> {
+          suspendWorker();
+          // The process reports its status, and only its transaction is slow.
+          hungWorker.hung = false;
+          hungWorker.throttled = true;
+        });
+    runAtSweepEnd(this::finishOpenInvocation);
+
+    awaitOutcome(Kind.VALID);
+
+    assertThat(hasLateAppend).isTrue();
+  }
+
+  @Test
   void sweepAwaitsAWorkerThatResumesBeforeItsStatusTimeout() {
     startTwoWorkers();
     run.scheduleInPhase(RunPhase.RUNNING, 29_000, this::suspendWorker);

@@ -8,8 +8,10 @@ import java.util.Set;
 /**
  * Asks a recorder for its status, and tells it whether the workload has ended, and which worker
  * streams are closed.
+ *
+ * @param epoch the sender's, or 0. A recorder that knows a higher one only replies
  */
-record GetStatus(boolean workloadEnded, Set<Integer> closedStreamIds)
+record GetStatus(int epoch, boolean workloadEnded, Set<Integer> closedStreamIds)
     implements Request<GetStatus.Reply> {
   record Reply(RecorderStatus status, List<Long> incarnations) implements IncarnationReply {
     @Override

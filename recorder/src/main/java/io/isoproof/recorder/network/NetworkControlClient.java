@@ -39,6 +39,7 @@ public final class NetworkControlClient implements ControlClient {
   private final ControlSession session;
   private final Queue<CompletableFuture<?>> pendingResults = new ConcurrentLinkedQueue<>();
   private final Set<Integer> closedStreamIds = ConcurrentHashMap.newKeySet();
+  private volatile int epoch;
   private volatile boolean workloadEnded;
 
   public NetworkControlClient(RecorderGroup group) {
@@ -55,7 +56,14 @@ public final class NetworkControlClient implements ControlClient {
     return startOperation(
         "acquiring an epoch",
         timeout,
-        () -> session.acquireEpoch().thenApply(NetworkControlClient::decodeRecords));
+        () ->
+            session
+                .acquireEpoch()
+                .thenApply(
+                    acquisition -> {
+                      epoch = acquisition.epoch();
+                      return decodeRecords(acquisition);
+                    }));
   }
 
   @Override
@@ -82,7 +90,8 @@ public final class NetworkControlClient implements ControlClient {
                   .map(
                       link ->
                           link.sendRequest(
-                              new GetStatus(workloadEnded, Set.copyOf(closedStreamIds)), timeout))
+                              new GetStatus(epoch, workloadEnded, Set.copyOf(closedStreamIds)),
+                              timeout))
                   .toList();
           return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
               .handle((_, _) -> collectStatuses(requests));

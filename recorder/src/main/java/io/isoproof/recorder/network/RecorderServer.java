@@ -117,10 +117,12 @@ public final class RecorderServer implements AutoCloseable {
         location.address(),
         request ->
             switch (request) {
-              case GetStatus(boolean workloadEnded, Set<Integer> closedStreamIds) -> {
-                replica.closeWorkerStreams(closedStreamIds);
-                if (workloadEnded) {
-                  replica.markWorkloadEnded();
+              case GetStatus(int epoch, boolean workloadEnded, Set<Integer> closedStreamIds) -> {
+                if (epoch >= replica.getStatus().epoch()) {
+                  replica.closeWorkerStreams(closedStreamIds);
+                  if (workloadEnded) {
+                    replica.markWorkloadEnded();
+                  }
                 }
                 yield new GetStatus.Reply(
                     replica.getStatus(), replica.getVector().listIncarnations());

@@ -150,6 +150,24 @@ final class RecorderServerTest {
   }
 
   @Test
+  void fencedCoordinatorNeitherClosesAStreamNorEndsTheWorkload() throws Exception {
+    startAllServers();
+    control.acquireEpoch(TIMEOUT).get();
+    ControlClient successor = ControlClient.open(group);
+    clients.add(successor);
+    int epoch = successor.acquireEpoch(TIMEOUT).get().epoch();
+    awaitStatuses(status -> status.epoch() == epoch);
+
+    control.closeWorkerStreams(Set.of(7));
+    control.announceWorkloadEnd();
+    control.getStatuses(TIMEOUT).get();
+
+    assertThat(appendBatches(8, 5).awaitAcknowledged(TIMEOUT)).isTrue();
+    assertThat(events.workloadEnded).isFalse();
+    assertThat(appendBatches(7, 5).awaitAcknowledged(TIMEOUT)).isTrue();
+  }
+
+  @Test
   void replacedRecorderStopsAndClientsWithTheOldAddressFindItsReplacement() throws Exception {
     startAllServers();
     assertThat(appendBatches(7, 100).awaitAcknowledged(TIMEOUT)).isTrue();

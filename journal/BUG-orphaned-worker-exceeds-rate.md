@@ -1,0 +1,15 @@
+# A replaced worker process kept running, so the run exceeded its rate
+
+**Found by** an independent tester of the recording, as a suspicion about a dead agent. That case holds, because the process exits with its agent.
+
+**How it showed.** The link between the coordinator and one of two worker machines was cut. A run of 60 s at a `rate` of 100 ran 8,879 transactions.
+
+**Cause.** The unreachable process could still record, and ran until the workload's end. Its replacement ran too, and made up for transactions that had not been missed.
+
+**Fix.** If the agent is away but its machine answers, the replacement does not catch up, and the recorders close the old stream after its first committed append.
+
+**Test.** `OrphanedWorkerScenarioTest` covers the closure. The omitted catch-up has no test.
+
+**Limit.** Both processes run for the few seconds until that append is reported. A coordinator that fails between the move and the closure leaves the old process running.
+
+**Cost.** If the agent has died instead, its share of about `timeouts.agent` is not made up. The old process's last completions are indeterminate.
