@@ -387,7 +387,9 @@ public final class ClusterSweep {
     }
     long startMillis = passStartMillis.getAsLong();
     passStartMillis = OptionalLong.empty();
-    boolean mayLackQuorum = 2 * nodes.stream().filter(SweptNode::isLost).count() >= nodes.size();
+    boolean mayLackQuorum =
+        2 * nodes.stream().filter(node -> supervisors.nodes().isNodeLost(node.name)).count()
+            >= nodes.size();
     listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks, mayLackQuorum));
     deactivateSilentNodes();
     if (state == State.CONVERGE) {

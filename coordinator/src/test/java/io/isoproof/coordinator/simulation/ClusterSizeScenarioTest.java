@@ -32,6 +32,16 @@ class ClusterSizeScenarioTest extends SweepScenario {
   }
 
   @Test
+  void silentNodeFailsConvergenceIfItsOnlyPeerHasReturned() {
+    startCluster(2);
+    run.database.failsRead = (nodeIndex, key) -> nodeIndex == 1 && key == 0;
+    run.scheduleInPhase(
+        RunPhase.HEALING, 0, () -> failNodeMachine("n1", FailureKind.CRASH, 10_000));
+
+    assertStatuses(awaitOutcome(Kind.UNHEALTHY), Status.PASSED, Status.FAILED);
+  }
+
+  @Test
   void historyIsSealedIfTheOnlyNodeIsLostWhileNoWorkerProcessIsAvailable() {
     startCluster(1);
     run.scheduleInPhase(

@@ -70,7 +70,8 @@ final class SweepReads {
   }
 
   void markListing() {
-    if (keysReadBeforeListing == null) {
+    // After a timeout on an unreadable key, a repeated sweep may read that key on another node.
+    if (keysReadBeforeListing == null || !nodesWithUnreadableKey.isEmpty()) {
       keysReadBeforeListing =
           lastListsByNode.stream()
               .flatMap(lists -> lists.keySet().stream())
