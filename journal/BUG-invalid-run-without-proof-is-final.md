@@ -6,6 +6,6 @@
 
 **Cause.** A result whose files had not arrived counted as a finished check.
 
-**Fix.** An invalid one no longer does, so `heal` checks again. If that gives `unknown`, the stored outcome stays `invalid`. Until such a `heal`, retention keeps the run.
+**Fix.** On a fleet, an invalid one no longer does, so `heal` checks again. If that gives `unknown`, the stored outcome stays `invalid`. Until such a `heal`, retention keeps the run. The repeated check has the same `timeouts.check`: with the tester's 3 s on a loaded machine it timed out again, and the run still lacked its proofs.
 
 **Test.** `UnreportedProofScenarioTest.healWritesTheProofsThatAnInvalidRunLacks`.

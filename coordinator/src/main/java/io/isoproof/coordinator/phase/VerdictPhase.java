@@ -61,10 +61,14 @@ record VerdictPhase(
         check.map(this::lacksProofs).orElse(true));
   }
 
-  /** A cell's root has another machine repeat such a check, so it needs no heal. */
+  /**
+   * A local run has its history at hand for {@code isoproof check}, and a cell's root has another
+   * machine repeat such a check.
+   */
   private boolean lacksProofs(CheckerMessage.CheckFinished check) {
     return check.kind() == RunOutcome.Kind.INVALID
         && !check.filesWritten()
+        && context.host().getManifest().usesFleet()
         && !context.getConfiguration().database().belongsToCell();
   }
 
