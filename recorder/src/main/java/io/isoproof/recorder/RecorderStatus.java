@@ -4,7 +4,8 @@ package io.isoproof.recorder;
  * Health, disk use and counts of one recorder. Serializable as JSON.
  *
  * @param incarnation increases with each start; 0 until enough peers have answered
- * @param epoch the highest coordinator epoch that the recorder knows
+ * @param epoch the highest coordinator epoch that the recorder knows; 0 before the end of the first
+ *     start, when none can have been granted
  * @param complete the disk has been caught up at some time and has shown no damage since. Until the
  *     recorder is active, also false while neither it nor a reachable peer has a recorded batch
  * @param missingBatchCount batches that peers are known to hold and this recorder does not

@@ -106,6 +106,10 @@ final class SimulatedRecorder {
     return process.isRunning() ? replica.getStatus().state() : RecorderStatus.State.UNREACHABLE;
   }
 
+  int getReportedEpoch() {
+    return replica.getStatus().epoch();
+  }
+
   boolean reportsCompleteDisk() {
     return replica.getStatus().complete();
   }
