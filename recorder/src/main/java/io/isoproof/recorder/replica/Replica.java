@@ -174,7 +174,7 @@ public final class Replica implements StateMachine {
         index,
         getReportedState(),
         group.vector().getIncarnation(index),
-        group.fence().epoch(),
+        group.established() ? group.fence().epoch() : 0,
         complete && !isDiskSuspect(),
         isSealStored(),
         lengths.size(),
