@@ -1,14 +1,15 @@
 package io.isoproof.checker;
 
 import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.inference.Inference;
+import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.AppendOrderSearch;
 import io.isoproof.checker.search.AppendOrderSearch.Conflict;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.CycleClass;
 import io.isoproof.proof.OrderScope;
-import io.isoproof.proof.Proof;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -33,23 +34,23 @@ final class AppendOrderCheck {
   private final HistorySource history;
   private final Inference inference;
   private final DependencyGraph graph;
-  private final AnomalyPolicy policy;
-  private final boolean hasCycle;
+  private final Timeline timeline;
+  private final WorkerPool pool;
   private final Map<AnomalyType, Optional<Conflict>> conflictsByType =
       new EnumMap<>(AnomalyType.class);
 
-  /** Creates the check of a finished history, which has {@code proofs}. */
+  /** Creates the check of a finished history. */
   AppendOrderCheck(
       HistorySource history,
       Inference inference,
       DependencyGraph graph,
-      AnomalyPolicy policy,
-      List<Proof> proofs) {
+      Timeline timeline,
+      WorkerPool pool) {
     this.history = history;
     this.inference = inference;
     this.graph = graph;
-    this.policy = policy;
-    hasCycle = proofs.stream().anyMatch(proof -> proof.type().isCycle());
+    this.timeline = timeline;
+    this.pool = pool;
   }
 
   /** Returns why one of {@code types} occurs in every order of the unread appends. */
@@ -59,7 +60,7 @@ final class AppendOrderCheck {
       return Optional.empty();
     }
     return TYPES.stream()
-        .filter(type -> types.contains(type) && mayHaveConflict(type))
+        .filter(types::contains)
         .flatMap(
             type ->
                 conflictsByType.computeIfAbsent(type, this::findConflict).stream()
@@ -67,16 +68,11 @@ final class AppendOrderCheck {
         .findFirst();
   }
 
-  /** The two paths of a conflict form a G2 cycle. */
-  private boolean mayHaveConflict(AnomalyType type) {
-    return hasCycle
-        || !policy
-            .searchedTypes()
-            .contains(AnomalyType.ofCycle(CycleClass.G2, type.getOrderScope()));
-  }
-
   private Optional<Conflict> findConflict(AnomalyType type) {
-    AppendOrderSearch search = new AppendOrderSearch(graph, type);
+    AppendOrderSearch search = new AppendOrderSearch(graph, timeline, pool, type);
+    if (!search.hasCycle()) {
+      return Optional.empty();
+    }
     Queue<Conflict> conflicts = new ConcurrentLinkedQueue<>();
     inference.visitUnreadWriters(
         (key, writers) -> search.findConflict(key, writers).ifPresent(conflicts::add));

@@ -50,6 +50,7 @@ final class CheckPipeline implements AutoCloseable {
   private final Storage storage;
 
   private final DependencyGraph graph;
+  private final Timeline timeline;
   private final Inference inference;
   private final CycleSearch search;
   private final ProofCollector collector;
@@ -74,7 +75,7 @@ final class CheckPipeline implements AutoCloseable {
             budget.limitThreadCount(Math.min(options.threadCount(), partitionCount)),
             storage.pageLimiter()::limitMappedPages);
     graph = new DependencyGraph(tuning.pageShift(), storage.pageLimiter(), storage.readAhead());
-    Timeline timeline = new Timeline(graph);
+    timeline = new Timeline(graph);
     boolean expectsDigests = isLive || DigestRead.hasDigests(history);
     InferenceSettings settings =
         new InferenceSettings(
@@ -114,7 +115,7 @@ final class CheckPipeline implements AutoCloseable {
     searchGraph();
     List<Gap> gaps = history.getGaps();
     List<Proof> proofs = collectFinalProofs(!gaps.isEmpty());
-    AppendOrderCheck appendOrder = new AppendOrderCheck(history, inference, graph, policy, proofs);
+    AppendOrderCheck appendOrder = new AppendOrderCheck(history, inference, graph, timeline, pool);
     return ResultFactory.createResult(
         options,
         policy,

@@ -57,7 +57,7 @@ public final class RankSet {
     return rankCount.sum();
   }
 
-  void ensureCapacity(long endRank) {
+  public void ensureCapacity(long endRank) {
     int chunkCount = (int) (endRank >>> CHUNK_SHIFT) + 1;
     if (chunkCount > chunks.length) {
       int oldCount = chunks.length;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Compares the checker with the oracle on histories in which no append is read. */
 class UnreadAppendOracleTest {
@@ -39,6 +40,31 @@ class UnreadAppendOracleTest {
       }
     }
     assertThat(unknownCount).isPositive();
+  }
+
+  /** A search from each of the 2 million unread appends would read about 1,000 edges. */
+  @Test
+  @Timeout(60)
+  void acyclicHistoryNeedsNoSearchFromEachUnreadAppend() {
+    String[] lines = new String[40_000];
+    int firstReadKey = 0x1000;
+    for (int index = 0; index < lines.length; index++) {
+      StringJoiner operations = new StringJoiner(" ").add("a" + (char) (firstReadKey + index) + 1);
+      for (int writer = Math.max(0, index - 15); writer < index; writer++) {
+        operations.add("r" + (char) (firstReadKey + writer) + 1);
+      }
+      for (int key = 0; key < 50; key++) {
+        operations.add("a" + (char) ('A' + index % 20 * 50 + key) + index);
+      }
+      lines[index] = operations.toString();
+    }
+    CheckOptions options =
+        CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION).withThreadCount(1);
+
+    assertThat(
+            Checker.check(new InMemoryHistory(Histories.parseTransactions(lines)), options)
+                .modelVerdicts())
+        .containsEntry(ConsistencyModel.SNAPSHOT_ISOLATION, Verdict.VALID);
   }
 
   private static String[] generateTransactions(SplittableRandom random) {
