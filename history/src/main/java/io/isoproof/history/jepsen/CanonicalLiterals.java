@@ -52,7 +52,7 @@ final class CanonicalLiterals {
     }
     BigDecimal value = new BigDecimal(matcher.group(1));
     boolean isExact = token.endsWith("M") && value.scale() >= 0;
-    if (!isExact && value.abs().compareTo(BigDecimal.valueOf(MIN_AMBIGUOUS_DOUBLE)) >= 0) {
+    if (!isExact && isAmbiguousAsDouble(value)) {
       throw new SyntaxException(
           lineOffset,
           "the floating-point number "
@@ -110,8 +110,16 @@ final class CanonicalLiterals {
     }
   }
 
+  private static boolean isAmbiguousAsDouble(BigDecimal value) {
+    return value.abs().compareTo(BigDecimal.valueOf(MIN_AMBIGUOUS_DOUBLE)) >= 0;
+  }
+
+  /** Returns text that {@link #normalizeNumber} accepts, because the EDN export writes it. */
   private static String formatDecimal(BigDecimal value) {
     BigDecimal stripped = value.stripTrailingZeros();
-    return stripped.scale() <= 0 ? stripped.toPlainString() : stripped.toString();
+    if (stripped.scale() <= 0) {
+      return stripped.toPlainString();
+    }
+    return stripped + (isAmbiguousAsDouble(stripped) ? "M" : "");
   }
 }

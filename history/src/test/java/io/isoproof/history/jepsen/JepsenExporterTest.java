@@ -87,6 +87,22 @@ class JepsenExporterTest {
         .hasMessageContaining("are the same value in JSON");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "123456789012345678.5M, 123456789012345678.5M",
+    "-9007199254740992.50M, -9007199254740992.5M",
+    "246913578024691357/2, 123456789012345678.5M",
+    "[123456789012345678.5M], [123456789012345678.5M]",
+    "9007199254740991.5M, 9007199254740991.5",
+    "9007199254740993.0M, 9007199254740993"
+  })
+  void importsTheEdnExportOfALargeExactNumber(String literal, String expectedName)
+      throws IOException {
+    String text = "{:type :ok :value [[:append %1$s %1$s]]}".formatted(literal);
+    assertThat(describeText(convertText(text, ExportFilter.ALL, JepsenFormat.EDN)))
+        .containsExactly("OK %1$s+%1$s".formatted(expectedName));
+  }
+
   @Test
   void keepsOnlySelectedKeys() throws IOException {
     ExportFilter filter = new ExportFilter(Set.of(":y"), null, null);
