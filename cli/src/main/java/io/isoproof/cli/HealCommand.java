@@ -17,6 +17,7 @@ import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,9 @@ import picocli.CommandLine.Parameters;
       "  isoproof heal /var/lib/isoproof"
     })
 final class HealCommand implements Callable<Integer> {
+  /** The other timeouts are part of the test that the history records. */
+  private static final String CHECK_TIMEOUT_KEY = "timeouts.check";
+
   @Parameters(
       arity = "0..1",
       paramLabel = "DIR",
@@ -55,7 +59,8 @@ final class HealCommand implements Callable<Integer> {
   @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
-      description = "Repeats a command or another local option that the run's command line set.")
+      description =
+          "Repeats a command or another local option that the run's command line set, or replaces timeouts.check.")
   Map<String, String> overrides = new LinkedHashMap<>();
 
   @Override
@@ -81,6 +86,10 @@ final class HealCommand implements Callable<Integer> {
     }
     boolean finishesRun = !cleanUpOnly && manifest.placement() != null && files.needsHeal();
     Map<String, String> localOptions = restoreLocalOptions(manifest, finishesRun);
+    warnOfIgnoredOverrides();
+    if (finishesRun) {
+      overrideCheckTimeout(files, manifest);
+    }
     int finishExitCode = finishesRun ? finishRun(files, localOptions) : 0;
     List<String> problems =
         manifest.usesFleet()
@@ -90,6 +99,27 @@ final class HealCommand implements Callable<Integer> {
       markHealed(files);
     }
     return Math.max(finishExitCode, reportProblems(problems));
+  }
+
+  private void warnOfIgnoredOverrides() {
+    overrides.keySet().stream()
+        .filter(key -> !key.equals(CHECK_TIMEOUT_KEY))
+        .filter(key -> !key.matches("database(\\.options(\\..+)?)?"))
+        .forEach(
+            key ->
+                System.err.printf(
+                    "isoproof: warning: --set %s is ignored. 'heal' takes only local options and %s.%n",
+                    key, CHECK_TIMEOUT_KEY));
+  }
+
+  /** The coordinators that resume the run, including those of cells, use the stored manifest. */
+  private void overrideCheckTimeout(RunFiles files, RunManifest manifest) throws IOException {
+    String text = overrides.get(CHECK_TIMEOUT_KEY);
+    if (text != null) {
+      Duration timeout = TestFileParser.parseCheckTimeout("--set", text);
+      files.writeManifest(
+          manifest.withConfiguration(manifest.configuration().withCheckTimeout(timeout)));
+    }
   }
 
   /** Healing must succeed on a full disk too. */
@@ -166,9 +196,10 @@ final class HealCommand implements Callable<Integer> {
         && files.needsHeal()) {
       files.writeStatus(earlierStatus.get()); // It has the open faults, and any proven anomaly.
     }
-    if (exitCode == ExitCode.UNKNOWN && files.lacksSealedHistory()) {
-      System.out.println(
-          "The history is not sealed. Run this command again when the recorders are back.");
+    if (exitCode == ExitCode.UNKNOWN && files.needsHeal()) {
+      System.out.printf(
+          "%sRun this command again when the run's machines and recorders are reachable. If the checker timed out, add --set %s=DURATION.%n",
+          files.lacksSealedHistory() ? "The history is not sealed. " : "", CHECK_TIMEOUT_KEY);
     }
     return exitCode == ExitCode.BAD_INPUT || exitCode == ExitCode.INTERNAL_ERROR ? exitCode : 0;
   }

@@ -14,6 +14,28 @@ class CheckTimeoutTest {
 
   @ExtendedTest
   @Test
+  void healFinishesTheRunWithALongerCheckTimeout() throws Exception {
+    String test = "duration: 1h\ndatabase: {nodes: 1}\nfaults: none\ntimeouts: {check: 1ms}";
+    try (TestRun run = new TestRun(directory.resolve("run"), test, "--rate=200")) {
+      run.stopAfterCoverage();
+      run.awaitExit(2);
+
+      ProcessBuilder command =
+          IsoproofProcess.createBuilder(
+              "heal", run.getDirectory(), "--set=timeouts.check=5m", "--set=timeouts.reread=1ms");
+      try (IsoproofProcess heal = TestRun.startMarkedProcess(run.getDirectory(), command)) {
+        IsoproofProcess.Result result = heal.awaitResult();
+        assertThat(run.runCommand("status").exitCode()).as("%s", result).isZero();
+        assertThat(result.exitCode()).isZero();
+        assertThat(result.standardError())
+            .contains("--set timeouts.reread is ignored")
+            .doesNotContain("--set timeouts.check is ignored");
+      }
+    }
+  }
+
+  @ExtendedTest
+  @Test
   void announcedAnomalyHasAProofUntilAReportReplacesIt() throws Exception {
     String test = "duration: 1h\ndurability: false\nfaults: none\ntimeouts: {check: 1s}";
     Path runDirectory = directory.resolve("run");

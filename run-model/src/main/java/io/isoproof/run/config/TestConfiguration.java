@@ -231,6 +231,25 @@ public record TestConfiguration(
   }
 
   public TestConfiguration withFaults(ScheduleOptions newFaults) {
+    return withSections(newFaults, timeouts);
+  }
+
+  public TestConfiguration withCheckTimeout(Duration checkTimeout) {
+    return withSections(
+        faults,
+        new Timeouts(
+            timeouts.startup(),
+            timeouts.recorderMajority(),
+            timeouts.agent(),
+            timeouts.heal(),
+            timeouts.recovery(),
+            timeouts.settle(),
+            timeouts.sweep(),
+            timeouts.reread(),
+            checkTimeout));
+  }
+
+  private TestConfiguration withSections(ScheduleOptions newFaults, Timeouts newTimeouts) {
     return new TestConfiguration(
         name,
         duration,
@@ -243,7 +262,7 @@ public record TestConfiguration(
         workload,
         recording,
         newFaults,
-        timeouts,
+        newTimeouts,
         health,
         maxLostCount);
   }

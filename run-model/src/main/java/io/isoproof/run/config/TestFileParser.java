@@ -369,6 +369,15 @@ public final class TestFileParser {
         ClockFaultsParser.parseClockFaults(section.getMapping("clock-faults", processNames)));
   }
 
+  /** Parses the {@code text} that the option {@code optionName} gives {@code timeouts.check}. */
+  public static Duration parseCheckTimeout(String optionName, String text) {
+    TestFileParser parser = new TestFileParser();
+    parser.addOverride(optionName, "timeouts.check", text);
+    return new YamlValue(YamlValue.createEmptyMapping(), "timeouts", parser.overrides)
+        .asMapping(TIMEOUT_KEYS)
+        .getDuration("check", Duration.ZERO);
+  }
+
   private static Timeouts parseTimeouts(YamlMapping section, Duration runDuration) {
     return new Timeouts(
         section.getDuration("startup", Duration.ofMinutes(3)),

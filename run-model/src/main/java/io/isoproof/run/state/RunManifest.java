@@ -46,6 +46,17 @@ public record RunManifest(
         run.runId(), run.configuration(), localSettings, listenAddress, run.placement(), false);
   }
 
+  public RunManifest withConfiguration(TestConfiguration newConfiguration) {
+    return new RunManifest(
+        runId,
+        newConfiguration,
+        localSettings,
+        listenAddress,
+        placement,
+        standby,
+        plannedPlacement);
+  }
+
   /** Returns this manifest with the replacements that {@code known} adds to its placement. */
   public RunManifest mergeRecorders(RecorderPlacement known) {
     return placement == null
