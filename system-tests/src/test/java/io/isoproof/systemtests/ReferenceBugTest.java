@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,29 +26,37 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReferenceBugTest {
   private static final String DEFAULT_TEST = "duration: 60s";
   private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final Pattern LEADER_LOG_LINE =
+      Pattern.compile("(?m)^(?<time>\\S+) .* The leader is (?<leader>n\\d);");
 
   @TempDir private Path directory;
 
+  /**
+   * The default is 800 live keys. A lost update needs two concurrent transactions that both read
+   * and append to one key, which is rare with that many.
+   */
   @ParameterizedTest
   @CsvSource({
-    "lost-update, lost-update",
-    "read-skew, G-single-item",
-    "long-fork, G-nonadjacent-item",
-    "dirty-read, G1a"
+    "lost-update, lost-update, 16, 10000",
+    "read-skew, G-single-item, 800, 25000",
+    "long-fork, G-nonadjacent-item, 800, 10000",
+    "dirty-read, G1a, 800, 10000"
   })
-  void provesTheAnomalyOfAnIsolationBug(String bug, String expectedAnomaly) throws Exception {
+  void provesTheAnomalyOfAnIsolationBug(
+      String bug, String expectedAnomaly, int liveKeyCount, int transactionCount) throws Exception {
     String testFile =
         Boolean.getBoolean("defaultRuns")
             ? DEFAULT_TEST
             : """
             duration: 5m
             database: {plugin: reference, nodes: 1}
-            workload: {live-keys: 16, rate: 2000}
+            workload: {live-keys: %d, rate: 2000}
             faults: none
-            """;
+            """
+                .formatted(liveKeyCount);
     try (TestRun run = new TestRun(directory.resolve("run"), testFile, "--bug=" + bug)) {
       if (!Boolean.getBoolean("defaultRuns")) {
-        run.stopAfterTransactions(10_000);
+        run.stopAfterTransactions(transactionCount);
       }
       assertAnomalyProven(run, expectedAnomaly);
     }
@@ -70,6 +82,7 @@ class ReferenceBugTest {
     }
   }
 
+  /** A schedule cannot wait for commits, so the test itself causes the run's only two crashes. */
   @Test
   void provesALostWriteAfterAFailover() throws Exception {
     String testFile =
@@ -78,15 +91,38 @@ class ReferenceBugTest {
             : """
             duration: 5m
             database: {plugin: reference}
-            faults: {interval: 4s, duration: 2s, random: [{kind: crash, target: primaries}]}
+            faults: none
+            timeouts: {reread: 2s}
             """;
     try (TestRun run = new TestRun(directory.resolve("run"), testFile, "--bug=lost-write")) {
       if (!Boolean.getBoolean("defaultRuns")) {
-        run.awaitFaultsAfterCommits(2);
+        killLeaderAfterCommits(run);
+        killLeaderAfterCommits(run);
         run.requestStop();
       }
       assertAnomalyProven(run, "lost-write");
     }
+  }
+
+  private static void killLeaderAfterCommits(TestRun run) throws Exception {
+    run.awaitCommits();
+    List<ProcessHandle> processes = run.findProcesses("/nodes/" + readLeaderName(run) + " ");
+    assertThat(processes).isNotEmpty();
+    TestRun.sendSignal("KILL", processes);
+  }
+
+  /** Returns the leader in the latest of the nodes' log lines that name one. */
+  private static String readLeaderName(TestRun run) throws IOException {
+    StringBuilder logs = new StringBuilder();
+    for (String node : List.of("n1", "n2", "n3")) {
+      logs.append(Files.readString(run.getDirectory().resolve("logs/" + node + ".log")));
+    }
+    return LEADER_LOG_LINE
+        .matcher(logs)
+        .results()
+        .max(Comparator.comparing(match -> Instant.parse(match.group("time"))))
+        .orElseThrow()
+        .group("leader");
   }
 
   private void assertAnomalyProven(TestRun run, String expectedAnomaly) throws Exception {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.run.schedule.TargetSelector;
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.IsoproofProcess.Result;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -174,14 +176,24 @@ class StandaloneVerifierTest {
     assertThat(verifyProofs()).contains(expectedType);
   }
 
+  /**
+   * The default faults of 60 s target the primary four times, and skips do not consume that limit.
+   * Evidence of a loss in the live check only ends the run before the limit.
+   */
   @ExtendedTest
   @Test
   void agreesOnTheProofsOfARunWithLostWrites() throws Exception {
-    try (TestRun run =
-        startRun(
-            "--bug=lost-write",
-            "--set=faults={interval: 5s, duration: 2s, random: [{kind: crash, target: primaries}]}")) {
-      run.awaitFaultsAfterCommits(2);
+    try (TestRun run = startRun("--bug=lost-write")) {
+      Set<Integer> primaryFaultIds = new HashSet<>();
+      run.awaitStatus(
+          "four faults of the primary are healed",
+          status -> {
+            status.faults().stream()
+                .filter(fault -> fault.specification().selector() == TargetSelector.PRIMARIES)
+                .forEach(fault -> primaryFaultIds.add(fault.id()));
+            return (primaryFaultIds.size() >= 4 && status.faults().isEmpty())
+                || status.anomalyTypes().contains("incompatible-order");
+          });
       run.requestStop();
       run.awaitExit(1);
     }
