@@ -28,7 +28,7 @@ class RunFollowerTest {
 
   @BeforeEach
   void createFollower(@TempDir Path directory) throws IOException {
-    silentRecorder = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
+    silentRecorder = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     TestConfiguration configuration = new TestFileParser().parseTestFile(null).configuration();
     follower =
         new RunFollower(
