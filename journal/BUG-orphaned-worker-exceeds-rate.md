@@ -10,6 +10,6 @@
 
 **Test.** `OrphanedWorkerScenarioTest` covers the closure. The omitted catch-up has no test.
 
-**Limit.** Both processes run for the few seconds until that append is reported. A coordinator that fails between the move and the closure leaves the old process running.
+**Limit.** Both processes run until that append is reported, and the replacement still makes up for its own start-up. The same run, on loaded cores, ran 6,496 transactions instead of 6,000. A coordinator that fails between the move and the closure leaves the old process running.
 
 **Cost.** If the agent has died instead, its share of about `timeouts.agent` is not made up. The old process's last completions are indeterminate.

@@ -16,4 +16,4 @@ The database got no request in the remaining 42 s, and the run exited with 2. By
 
 **Tests.** `UnloggedStopScenarioTest`, `RunFollowerTest` and `RecorderServerTest.fencedCoordinatorNeitherClosesAStreamNorEndsTheWorkload`.
 
-**Cost.** Such a process is idle for 10 s more, and for its restart. `GetStatus` has a new field.
+**Cost.** Such a process is idle for 10 s more, and for its restart: 19 s in all on loaded cores. The gap counts against coverage. `GetStatus` has a new field.
