@@ -2,6 +2,7 @@ package io.isoproof.agent.log;
 
 import io.isoproof.agent.log.LogFile.End;
 import io.isoproof.agent.log.LogFile.Segment;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Set;
@@ -11,13 +12,14 @@ import java.util.regex.Pattern;
 /**
  * Digests of the matching lines from before the run, which a start command writes again if it trims
  * a log. Only lines that start with a timestamp are kept, because a server can repeat any other
- * line. Not thread-safe.
+ * line. In a trimmed log, such a line is the first one or follows the same line as before. Not
+ * thread-safe.
  */
 final class EarlierLines {
   /** How much of the end of each log is searched. */
   static final long SEARCHED_BYTES = 16 << 20;
 
-  private static final int MAX_LINE_COUNT = 10_000;
+  private static final int MAX_DIGEST_COUNT = 20_000;
 
   /** A date and a time, optionally in brackets or as the first field of a structured line. */
   private static final Pattern TIMESTAMP =
@@ -27,14 +29,16 @@ final class EarlierLines {
 
   private final Set<UUID> digests = new HashSet<>();
 
-  void addLine(Segment segment) {
-    if (digests.size() < MAX_LINE_COUNT && isTimestampedLine(segment)) {
-      digests.add(computeDigest(segment));
+  void addLine(LogFile file, Segment segment) throws IOException {
+    if (digests.size() < MAX_DIGEST_COUNT && isTimestampedLine(segment)) {
+      digests.add(computeDigest("", segment));
+      digests.add(computeDigest(file.readPreviousLine(segment.offset()), segment));
     }
   }
 
-  boolean containsLine(Segment segment) {
-    return !digests.isEmpty() && digests.contains(computeDigest(segment));
+  boolean containsLine(LogFile file, Segment segment) throws IOException {
+    return !digests.isEmpty()
+        && digests.contains(computeDigest(file.readPreviousLine(segment.offset()), segment));
   }
 
   /** Returns whether {@code segment} may become one of these lines when its rest is written. */
@@ -54,7 +58,7 @@ final class EarlierLines {
     return segment.startsLine() && TIMESTAMP.matcher(segment.text()).lookingAt();
   }
 
-  private static UUID computeDigest(Segment segment) {
-    return UUID.nameUUIDFromBytes(segment.text().getBytes(StandardCharsets.UTF_8));
+  private static UUID computeDigest(String previousLine, Segment segment) {
+    return UUID.nameUUIDFromBytes((previousLine + segment.text()).getBytes(StandardCharsets.UTF_8));
   }
 }

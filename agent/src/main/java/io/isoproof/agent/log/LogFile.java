@@ -9,6 +9,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,12 @@ final class LogFile implements Closeable {
    * A line, or a part of one.
    *
    * @param startsLine if false, the first character of {@code text} is only context
+   * @param offset the position of {@code text} in its file
    */
-  record Segment(String text, boolean startsLine, End end) {}
+  record Segment(String text, boolean startsLine, End end, long offset) {}
 
   interface SegmentConsumer {
-    void acceptSegment(String fileName, Segment segment);
+    void acceptSegment(Segment segment) throws IOException;
   }
 
   private final Path path;
@@ -182,6 +184,24 @@ final class LogFile implements Closeable {
     return new Cursor(offset, checksum.getValue());
   }
 
+  /** Returns the last 1 KiB of the line before the one at {@code offset}, with its terminator. */
+  String readPreviousLine(long offset) throws IOException {
+    byte[] bytes = new byte[(int) Math.min(offset, CHECKSUM_BYTES)];
+    String text = new String(bytes, 0, readBytes(offset - bytes.length, bytes), UTF_8);
+    return text.substring(text.lastIndexOf('\n', text.length() - 2) + 1);
+  }
+
+  /** Returns the greatest of the offsets of {@code cursors} that this file contains, or 0. */
+  long findLastOffset(List<Cursor> cursors) throws IOException {
+    long offset = 0;
+    for (Cursor other : cursors) {
+      if (other.offset() > offset && containsCursor(other)) {
+        offset = other.offset();
+      }
+    }
+    return offset;
+  }
+
   private int readBytes(long offset, byte[] bytes) throws IOException {
     file.seek(offset);
     return Math.max(0, file.read(bytes));
@@ -212,16 +232,16 @@ final class LogFile implements Closeable {
       for (int index = 0; index < length; index++) {
         // A writer without O_APPEND leaves NUL bytes in place of what was truncated.
         if (buffer[index] == '\n' || buffer[index] == '\r' || buffer[index] == 0) {
-          passSegment(consumer, buffer, start, index, startsLine, End.LINE);
+          passSegment(consumer, buffer, bufferOffset, start, index, startsLine, End.LINE);
           lineCount += buffer[index] == '\n' && bufferOffset + index >= offset ? 1 : 0;
           start = index + 1;
           startsLine = true;
         }
       }
       if (length < buffer.length) {
-        passSegment(consumer, buffer, start, length, startsLine, End.FILE);
+        passSegment(consumer, buffer, bufferOffset, start, length, startsLine, End.FILE);
       } else if (start <= 1) {
-        passSegment(consumer, buffer, start, length, startsLine, End.BUFFER);
+        passSegment(consumer, buffer, bufferOffset, start, length, startsLine, End.BUFFER);
         start = length - OVERLAP_BYTES;
       }
       offset = Math.max(offset, bufferOffset + start);
@@ -236,10 +256,17 @@ final class LogFile implements Closeable {
   }
 
   private void passSegment(
-      SegmentConsumer consumer, byte[] buffer, int start, int limit, boolean startsLine, End end) {
+      SegmentConsumer consumer,
+      byte[] buffer,
+      long bufferOffset,
+      int start,
+      int limit,
+      boolean startsLine,
+      End end)
+      throws IOException {
     if (limit > start) {
-      consumer.acceptSegment(
-          name, new Segment(new String(buffer, start, limit - start, UTF_8), startsLine, end));
+      String text = new String(buffer, start, limit - start, UTF_8);
+      consumer.acceptSegment(new Segment(text, startsLine, end, bufferOffset + start));
     }
   }
 

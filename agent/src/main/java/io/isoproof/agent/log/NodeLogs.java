@@ -127,7 +127,7 @@ final class NodeLogs {
         if (currentFiles.contains(file.getPath())) {
           file.readTail(
               EarlierLines.SEARCHED_BYTES,
-              (_, segment) -> recordEarlierLine(segment),
+              segment -> recordEarlierLine(file, segment),
               () -> System.nanoTime() - deadlineNanos > 0);
         }
       }
@@ -137,10 +137,10 @@ final class NodeLogs {
     initialCursors.addAll(files.listCursors());
   }
 
-  private void recordEarlierLine(LogFile.Segment segment) {
+  private void recordEarlierLine(LogFile file, LogFile.Segment segment) throws IOException {
     try {
       if (searches.stream().anyMatch(search -> search.matcher().hasMatch(segment))) {
-        earlierLines.addLine(segment);
+        earlierLines.addLine(file, segment);
       }
     } catch (StackOverflowError _) {
       // If the line is written again, matchSegment reports the overflow.
@@ -222,7 +222,7 @@ final class NodeLogs {
     int previousMatchCount = matches.size();
     for (LogFile file : readableFiles) {
       lineCount.addAndGet(
-          file.readLines((name, segment) -> matchSegment(name, segment, isLogComplete), isExpired));
+          file.readLines(segment -> matchSegment(file, segment, isLogComplete), isExpired));
     }
     if (refreshDue || filesChanged || matches.size() > previousMatchCount) {
       storeState();
@@ -248,14 +248,14 @@ final class NodeLogs {
     return Stream.concat(Stream.of(source.resolveOutput(node)), logFiles.stream()).toList();
   }
 
-  private void matchSegment(String fileName, LogFile.Segment segment, boolean isLogComplete) {
+  private void matchSegment(LogFile file, LogFile.Segment segment, boolean isLogComplete)
+      throws IOException {
+    String fileName = file.getName();
     for (int index = searches.size() - 1; index >= 0; index--) {
       Search search = searches.get(index);
       try {
         Optional<String> excerpt = search.matcher().findExcerpt(segment, isLogComplete);
-        if (excerpt.isPresent()
-            && !earlierLines.containsLine(segment)
-            && (isLogComplete || !earlierLines.mayBePartialLine(segment))) {
+        if (excerpt.isPresent() && !isRewrittenLine(file, segment, isLogComplete)) {
           matches.add(new LogMatch(node, search.crash(), fileName + ": " + excerpt.get()));
           searches.remove(index);
         }
@@ -263,6 +263,17 @@ final class NodeLogs {
         gap = "a pattern overflowed the stack on a long line of " + fileName;
       }
     }
+  }
+
+  /** A line after the end of a log's content from before the run was appended, not rewritten. */
+  private boolean isRewrittenLine(LogFile file, LogFile.Segment segment, boolean isLogComplete)
+      throws IOException {
+    if (!earlierLines.containsLine(file, segment)
+        && (isLogComplete || !earlierLines.mayBePartialLine(segment))) {
+      return false;
+    }
+    long initialOffset = file.findLastOffset(initialCursors);
+    return initialOffset == 0 || segment.offset() < initialOffset;
   }
 
   private void storeState() {

@@ -294,6 +294,36 @@ class LogFollowerTest implements LogSource {
     verifyMatch("02:00:01");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendedRepetitionOfTheEarlierContentMatches(boolean restartsAgent) throws IOException {
+    String content = "started\n2027-01-08 02:00:00 PANIC\n";
+    appendText(LOG, content);
+    startRun();
+    verifyPass(0);
+    if (restartsAgent) {
+      stopAgent();
+      startAgent();
+    }
+    appendText(LOG, content);
+    verifyMatch("PANIC");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void earlierLineThatIsAppendedToATrimmedLogMatches(int removedLineCount) throws IOException {
+    String earlierLine = "2027-01-08 02:00:00 PANIC\n";
+    List<String> lines = List.of("started\n", "ready\n", earlierLine, "stopped\n");
+    appendText(LOG, String.join("", lines));
+    startRun();
+    Files.writeString(
+        directory.resolve(LOG), String.join("", lines.subList(removedLineCount, lines.size())));
+    verifyPass(lines.size() - removedLineCount);
+
+    appendText(LOG, earlierLine);
+    verifyMatch("PANIC");
+  }
+
   @Test
   void repeatedLineWithATimestampInItsMessageMatches() throws IOException {
     String line = "PANIC: the checkpoint of 2027-01-08 02:00:00 is corrupt\n";
