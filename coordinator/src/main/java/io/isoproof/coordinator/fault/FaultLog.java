@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -218,12 +219,16 @@ public final class FaultLog {
   }
 
   /**
-   * Returns whether a late heal or a stall has left the cluster less time to recover than the
-   * schedule has before a fault at {@code scheduledMillis}.
+   * Returns whether a late heal, a stall or a takeover has left the cluster less time to recover
+   * than the schedule has before its next fault.
+   *
+   * @param gapMillisByFaultId the time from a fault's scheduled end to the start of that next one
    */
-  public boolean hasRecoveryTimeLeft(int clusterIndex, long scheduledMillis) {
+  public boolean hasRecoveryTimeLeft(int clusterIndex, IntToLongFunction gapMillisByFaultId) {
     return selectClusterFaults(clusterIndex)
-        .anyMatch(fault -> fault.hasRecoveryTimeLeft(scheduledMillis));
+        .anyMatch(
+            fault ->
+                fault.hasRecoveryTimeLeft(gapMillisByFaultId.applyAsLong(fault.getRecord().id())));
   }
 
   /** Returns the cluster's open faults that end before {@code clockMillis}, and are not stuck. */

@@ -78,7 +78,6 @@ final class OpenFault {
   void adoptFault() {
     markAgentsUnhealed();
     healStartMillis = effects.getClockMillis();
-    scheduledEndMillis = healStartMillis;
     if (record.state() == FaultState.INTENDED) {
       boolean endedPredecessor = record.specification().role() == TargetRole.COORDINATOR;
       mayHaveUnloggedEffect = !endedPredecessor;
@@ -279,8 +278,8 @@ final class OpenFault {
   }
 
   /** See {@link FaultLog#hasRecoveryTimeLeft}. */
-  boolean hasRecoveryTimeLeft(long nextStartMillis) {
-    return isRecovering() && healingMillis < nextStartMillis - scheduledEndMillis;
+  boolean hasRecoveryTimeLeft(long scheduledGapMillis) {
+    return isRecovering() && healingMillis < scheduledGapMillis;
   }
 
   /** Returns the nodes that this fault may be keeping from running, or is about to stop. */

@@ -235,7 +235,8 @@ public final class FaultScheduler {
     if (skipReason.isPresent()
         && remainingMillis > 0
         && faultLog.hasRecoveryTimeLeft(
-            scheduled.specification().computeClusterIndex(), scheduledMillis)) {
+            scheduled.specification().computeClusterIndex(),
+            id -> computeGapMillis(schedule.get(id - 1), scheduled))) {
       return false;
     }
     Optional<FaultRecord> inherited = faultLog.findInheritedIntent(faultId);
@@ -273,6 +274,10 @@ public final class FaultScheduler {
       startFault(fault, scheduledMillis, durationMillis);
     }
     return true;
+  }
+
+  private static long computeGapMillis(ScheduledFault previous, ScheduledFault next) {
+    return next.startMillis() - previous.startMillis() - previous.durationMillis();
   }
 
   /** A network fault also needs each agent that has returned since {@code intent} was logged. */
