@@ -98,9 +98,14 @@ record ExpectedFindings(RunTruth truth) {
     return Certainty.of((sweeps() && hasLoss) || (isJudged && isUnconverged));
   }
 
-  /** Returns whether the node's unreadable keys may be older ones, which any node may serve. */
+  /** Returns whether the node's only defect is unreadable keys, which may be older ones. */
   private boolean mayReadKeyElsewhere(Node node) {
-    return node.database().hasUnreadableKey(node.index()) && !truth.run.readsEveryKeyOnEveryNode();
+    SimulatedDatabase database = node.database();
+    return database.hasUnreadableKey(node.index())
+        && !truth.run.readsEveryKeyOnEveryNode()
+        && !truth.isBroken(node)
+        && !database.hasOccurred(DatabaseDefect.REFUSES_READS)
+        && !(database.canReadDefectiveNode() && database.lacksRecentAppend());
   }
 
   /** Returns whether a restart broke the node only after its cluster's last sweep. */
@@ -315,10 +320,13 @@ record ExpectedFindings(RunTruth truth) {
     boolean isCutShort =
         (canLag || isDiverged(node) || wasSeenToLag(node))
             && !truth.isBroken(node)
-            && (truth.mayBeExempt(node) || isStuck(node) != NO);
+            && (truth.mayBeExempt(node)
+                || isStuck(node) != NO
+                || (isDiverged(node) && isListedAsStuck(node)));
     // The fault may have been stuck during the sweep, and have healed only after it.
     boolean healsLate =
-        truth.hasLateFailure(InjectedFailure::isLong)
+        (truth.hasLateFailure(InjectedFailure::isLong)
+                || (truth.isBroken(node) && isRebooted(node)))
             && truth.log.getFaults().stream()
                 .anyMatch(
                     fault ->
@@ -365,6 +373,7 @@ record ExpectedFindings(RunTruth truth) {
   private boolean isUndisturbed(Node node) {
     return !truth.hasFailure(failure -> failure.hidesAgent(node.machine()))
         && isStuck(node) == NO
+        && !isListedAsStuck(node)
         && keepsFault(node.machine()) == NO;
   }
 
@@ -468,9 +477,25 @@ record ExpectedFindings(RunTruth truth) {
             isReported(database, DatabaseDefect.LOGS_CRASH)
                 .and(Certainty.of(truth.run.hasCrashPatterns)))
         .or(hangsInRestart(database))
+        .or(Certainty.of(false, restartsWithoutQuorum(database)))
         .or(
             isReported(database, DatabaseDefect.EXITS_AFTER_RESTART)
                 .and(Certainty.of(endsWithFailedStarts(database), true)));
+  }
+
+  /** Returns whether a rebooted node stays unready, because a hung peer completes its majority. */
+  private boolean restartsWithoutQuorum(SimulatedDatabase database) {
+    return truth.isBroken(truth.getDefectiveNode(database))
+        && truth
+            .streamNodes(database)
+            .filter(node -> !node.isDefective() && missesRecovery(node))
+            .filter(node -> truth.isLost(node.machine()) == NO)
+            .anyMatch(this::isRebooted);
+  }
+
+  private boolean isRebooted(Node node) {
+    return truth.hasFailure(
+        failure -> failure.cutsPower() && failure.machine().equals(node.machine()));
   }
 
   /** Returns whether the node had the time to fail three starts, which no stuck fault reports. */

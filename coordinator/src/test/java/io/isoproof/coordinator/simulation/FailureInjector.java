@@ -90,6 +90,14 @@ final class FailureInjector {
           && (kind == FailureKind.CRASH || kind == FailureKind.EMPTY_DISK);
     }
 
+    /** Returns whether {@code other} cannot run a worker process that records. */
+    boolean stopsWorkers(SimulatedMachine other) {
+      return hidesAgent(other)
+          || (machine.equals(other)
+              && (kind == FailureKind.REFUSAL
+                  || (victim == Victim.WORKER && kind == FailureKind.PARTITION)));
+    }
+
     /** Returns whether the agent of {@code other} cannot report. */
     boolean hidesAgent(SimulatedMachine other) {
       List<SimulatedMachine> coordinators = machine.fleet.coordinatorMachines;

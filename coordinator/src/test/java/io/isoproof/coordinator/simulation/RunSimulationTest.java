@@ -244,6 +244,46 @@ class RunSimulationTest {
   }
 
   @Test
+  void hiddenIndeterminateAppendIsNoDefect() {
+    assertNoVariedViolation(3_308_340);
+  }
+
+  @Test
+  void rebootedNodeWhoseOnlyPeerHangsMayFailNodeExits() {
+    assertNoVariedViolation(3_312_912);
+  }
+
+  @Test
+  void onlyNodeThatNoWorkerMachineReachesLeavesTheSweepUnfinished() {
+    assertNoVariedViolation(3_301_939);
+  }
+
+  @Test
+  void stalledNodeWhoseFaultBecomesStuckIsLagging() {
+    assertNoVariedViolation(3_319_682);
+  }
+
+  @Test
+  void hungNodeThatARebootRepairsInTheFinalStopIsNotChecked() {
+    assertNoVariedViolation(3_324_882);
+  }
+
+  @Test
+  void deletedLogOfAStuckNodeIsNoMissingEvidence() {
+    assertNoVariedViolation(3_200_390);
+  }
+
+  @Test
+  void recorderIsNotReplacedAtOnceWhileARebootedPeerAwaitsTheTakeover() {
+    assertNoVariedViolation(3_310_033);
+  }
+
+  @Test
+  void healThatRestartsAllRecordersDelaysAMoveThatItHasMissed() {
+    assertNoVariedViolation(3_307_990);
+  }
+
+  @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
       assertThat(recordTrace(seed)).as("seed %d", seed).isEqualTo(recordTrace(seed));
@@ -261,6 +301,10 @@ class RunSimulationTest {
   private static void assertNoViolation(long seed) {
     assertThat(runSchedule(seed, /* isVaried= */ false, RandomSchedule::runSchedule).violation())
         .isNull();
+  }
+
+  private static void assertNoVariedViolation(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
   }
 
   private static ScheduleResult runSchedule(long seed, Consumer<RandomSchedule> runner) {

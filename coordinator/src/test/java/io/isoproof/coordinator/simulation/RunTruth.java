@@ -6,6 +6,7 @@ import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
@@ -231,10 +232,30 @@ final class RunTruth {
     return Certainty.of(
         streamNodes(database).filter(node -> isImpaired(node) || isBroken(node)).count()
                 <= (database.nodeCount - 1) / 2
+            && !lacksRouteToOnlyNode(database)
             && (!healed
                 || (database.hasMarker()
                     && database.lagMillis < run.configuration.timeouts().recovery().toMillis())),
         true);
+  }
+
+  /**
+   * Returns whether every worker machine with a route to the only node fails for the whole probe.
+   */
+  private boolean lacksRouteToOnlyNode(SimulatedDatabase database) {
+    long deadlineMillis =
+        observer.attemptStartMillis + run.configuration.timeouts().recovery().toMillis();
+    return database.nodeCount == 1
+        && database.cutOffMachine != null
+        && run.fleet.machines.stream()
+            .filter(machine -> machine.roles.contains(Role.WORKER))
+            .filter(machine -> !machine.equals(database.cutOffMachine))
+            .allMatch(
+                machine ->
+                    hasFailure(
+                        Math.min(endMillis, deadlineMillis - DETECTION_MILLIS),
+                        deadlineMillis,
+                        failure -> failure.isLong() && failure.stopsWorkers(machine)));
   }
 
   /**
@@ -302,6 +323,13 @@ final class RunTruth {
             .anyMatch(millis -> millis != null && Math.abs(millis - failure.startMillis()) < 7_000);
   }
 
+  /** On a fleet, proofs that do not fit on the disk are left to a heal. */
+  private boolean mayPreventProofFiles(InjectedFailure fullDisk) {
+    return getEndMillis(fullDisk) >= observer.sealRequestMillis
+        && run.fleet.layout != SimulatedFleet.Layout.LOCAL
+        && run.decidedKinds.contains(RunOutcome.Kind.INVALID);
+  }
+
   /** Returns whether the run has what it needs to finish without a heal despite {@code failure}. */
   boolean isTolerated(InjectedFailure failure) {
     boolean hasStandby =
@@ -313,9 +341,7 @@ final class RunTruth {
       case MACHINE ->
           switch (failure.kind()) {
             case CRASH, EMPTY_DISK, HANG, PARTITION -> hasStandby || !hitsCoordinator;
-            // Results that do not fit are left to a heal.
-            case FULL_DISK ->
-                !failure.isLong() && getEndMillis(failure) < observer.sealRequestMillis;
+            case FULL_DISK -> !failure.isLong() && !mayPreventProofFiles(failure);
             case LOW_SPACE, FAILING_UNDO, REFUSAL, BROKEN_ROUTE -> true;
           };
       case COORDINATOR, STANDBY -> hasStandby || failure.kind() != FailureKind.PARTITION;

@@ -11,9 +11,12 @@ import io.isoproof.run.log.RunPhase;
 import io.isoproof.workload.generator.KeySpace;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
@@ -121,6 +124,9 @@ final class SimulatedDatabase {
   /** By key, the first element that pinned reads omit. */
   private final Map<Long, Long> hiddenValuesByKey = new HashMap<>();
 
+  /** Those of the hidden elements that an ordinary read has returned. */
+  private final Set<Long> readHiddenValues = new HashSet<>();
+
   private final List<Entry> lostEntries = new ArrayList<>();
   private List<Entry> abortedEntries = List.of();
   private long defectMillis = -1;
@@ -190,7 +196,10 @@ final class SimulatedDatabase {
     return hiddenValuesByKey.size();
   }
 
-  /** Counts the keys with a hidden append at the first read of the sweep. */
+  /**
+   * Counts the keys with a hidden append that is known to be committed, at the first read of the
+   * sweep.
+   */
   int countHiddenKeys() {
     return hiddenKeyCount;
   }
@@ -599,7 +608,13 @@ final class SimulatedDatabase {
         && run.getPhase().compareTo(RunPhase.RUNNING) > 0
         && reads.firstCommitMillis >= 0) {
       publishMillis = simulator.getNowMillis() + publishDelayMillis;
-      hiddenKeyCount = hiddenValuesByKey.size();
+      hiddenKeyCount =
+          (int)
+              log.stream()
+                  .filter(
+                      entry -> Objects.equals(hiddenValuesByKey.get(entry.key()), entry.value()))
+                  .filter(entry -> entry.acknowledged() || readHiddenValues.contains(entry.value()))
+                  .count();
     }
     List<MicroOperation> results =
         keys.stream().map(key -> createRead(key, readOwnList(nodeIndex, key))).toList();
@@ -644,6 +659,9 @@ final class SimulatedDatabase {
     abortedValueRead |=
         abortedEntries.stream()
             .anyMatch(entry -> entry.key() == key && values.contains(entry.value()));
+    values.stream()
+        .filter(value -> value.equals(hiddenValuesByKey.get(key)))
+        .forEach(readHiddenValues::add);
     return new MicroOperation.Read(key, values);
   }
 }

@@ -141,6 +141,14 @@ final class SimulatedRecorders {
     return isMajority(countReachable(client, recorder -> recorder.active));
   }
 
+  boolean hasActiveMajority() {
+    return isMajority(
+        (int)
+            Stream.of(processes)
+                .filter(each -> each != null && each.isRunning() && each.active)
+                .count());
+  }
+
   boolean canReachAny(SimulatedProcess client) {
     return countReachable(client, _ -> true) > 0;
   }

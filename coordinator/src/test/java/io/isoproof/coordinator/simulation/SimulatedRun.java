@@ -93,6 +93,9 @@ final class SimulatedRun {
   /** Whether a heal started a recorder at a location from which it had been moved. */
   boolean hasHealStartedReplacedRecorder;
 
+  /** Whether a majority of the recorders was active when a heal began. */
+  boolean hadRecorderMajorityAtHeal;
+
   /** By how much the successors have delayed the plan in total. */
   long clockPauseMillis;
 
@@ -391,6 +394,7 @@ final class SimulatedRun {
     }
     simulator.addTrace("isoproof heal");
     int previousStartCount = recorders.replacedRecorderStartCount;
+    hadRecorderMajorityAtHeal = recorders.hasActiveMajority();
     directory.finishRequested = true;
     supervisors.add(new SimulatedSupervisor(this, directory));
     awaitEnd();

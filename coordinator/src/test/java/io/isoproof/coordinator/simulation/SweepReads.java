@@ -46,6 +46,9 @@ final class SweepReads {
     if (!KeySpace.isMarkerKey(key)) {
       firstReadMillis = firstReadMillis < 0 ? timeMillis : firstReadMillis;
       lastListsByNode.get(nodeIndex).put(key, values);
+    } else if (!nodesWithUnreadableKey.isEmpty()) {
+      // Each sweep begins with the marker. A repeated one may read the key on another node.
+      keysReadBeforeListing = null;
     }
   }
 
@@ -70,8 +73,7 @@ final class SweepReads {
   }
 
   void markListing() {
-    // After a timeout on an unreadable key, a repeated sweep may read that key on another node.
-    if (keysReadBeforeListing == null || !nodesWithUnreadableKey.isEmpty()) {
+    if (keysReadBeforeListing == null) {
       keysReadBeforeListing =
           lastListsByNode.stream()
               .flatMap(lists -> lists.keySet().stream())

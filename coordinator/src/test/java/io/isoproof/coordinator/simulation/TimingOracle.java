@@ -106,9 +106,9 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
             : 0);
   }
 
-  /** After a second recorder's failure, the others have no active majority until the move. */
+  /** After a second recorder's failure or restart, no majority is active until the move. */
   private long computeSecondMoveMillis() {
-    return truth.hasFailure(this::delaysRecorderReplacement)
+    return truth.hasFailure(this::delaysRecorderReplacement) || !run.hadRecorderMajorityAtHeal
         ? computeReplacementDelayMillis()
         : 4 * truth.agentTimeoutMillis;
   }
@@ -293,7 +293,22 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
   private boolean delaysRecorderReplacement(InjectedFailure failure) {
     return failure.isLong()
         && truth.hitsRecorder(failure)
-        && (truth.coincidesWithRecorderFault(failure) || overlapsOtherRecorderFailure(failure));
+        && (truth.coincidesWithRecorderFault(failure)
+            || overlapsOtherRecorderFailure(failure)
+            || precedesRecorderRestart(failure));
+  }
+
+  /** A recorder that has lost power together with the coordinator is down until the takeover. */
+  private boolean precedesRecorderRestart(InjectedFailure failure) {
+    return truth.hasFailure(
+        other ->
+            !other.machine().equals(failure.machine())
+                && other.cutsPower()
+                && truth.hitsRecorder(other)
+                && truth.disturbsCoordinator(other)
+                && other.startMillis() <= failure.startMillis()
+                && failure.startMillis()
+                    <= other.startMillis() + TAKEOVER_MILLIS + RunTruth.DETECTION_MILLIS);
   }
 
   /** Returns whether {@code failure} takes one coordinator's machine, and the other must go on. */
@@ -361,7 +376,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                     truth.hasFailure(
                         failure.startMillis(),
                         truth.getEndMillis(failure),
-                        other -> other.isLong() && other.machine().equals(machine)));
+                        other -> other.isLong() && other.stopsWorkers(machine)));
   }
 
   /** Without a majority, no recorder is replaced. */
