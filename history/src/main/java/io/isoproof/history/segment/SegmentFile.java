@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.Pipe;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +42,29 @@ final class SegmentFile implements SegmentBytes {
       if (contents == null || contents.byteSize() < (long) offset + length) {
         throw exception;
       }
-      MemorySegment.copy(contents, offset, MemorySegment.ofArray(target), 0, length);
-      contents.unload(); // Mapped pages count toward the resident set.
+      try {
+        copyThroughPipe(contents.asSlice(offset, length).asByteBuffer(), target);
+      } finally {
+        contents.unload(); // Mapped pages count toward the resident set.
+      }
+    }
+  }
+
+  /**
+   * Lets the kernel read {@code mapped}, so a truncated or unreadable page gives an IOException. A
+   * direct access gives SIGBUS, for which the JVM throws an error at an arbitrary later point.
+   */
+  private static void copyThroughPipe(ByteBuffer mapped, byte[] target) throws IOException {
+    Pipe pipe = Pipe.open();
+    try (Pipe.SinkChannel sink = pipe.sink();
+        Pipe.SourceChannel source = pipe.source()) {
+      sink.configureBlocking(false);
+      source.configureBlocking(false);
+      ByteBuffer copy = ByteBuffer.wrap(target);
+      while (copy.position() < mapped.limit()) {
+        sink.write(mapped);
+        source.read(copy.limit(mapped.position()));
+      }
     }
   }
 

@@ -184,6 +184,18 @@ class RunHistoryTest {
     }
   }
 
+  @Test
+  void readsTheSameRowsFromOtherCopiesAfterTheSegmentIsTruncatedAndDeleted() throws IOException {
+    Path copy = RunFiles.writeSealedRun(directory, batches, 1).getFirst();
+
+    try (RunHistory history = RunHistory.open(directory)) {
+      List<TimedRow> expectedRows = TimedRow.readRows(history);
+      Files.delete(Files.write(RunFiles.listDataFiles(copy).getFirst(), new byte[0]));
+
+      assertThat(TimedRow.readRows(history)).isEqualTo(expectedRows);
+    }
+  }
+
   /** The membership files are pipes, so each recorder stores a segment just as its file is read. */
   @Test
   @Timeout(60)
