@@ -6,6 +6,6 @@
 
 **Cause.** `CheckOutcome` compared the announced types only with those that the checked models forbid, and changed only the overall verdict.
 
-**Fix.** `CheckResult` lists the types that only `-a` forbids. They count as well, and each model's verdict is treated like the overall one. Both checks give `unknown` for what forbids the type. It costs nothing.
+**Fix.** `CheckResult` lists the types that `-a` forbids. They count as well, and each model's verdict is treated like the overall one. Both checks give `unknown` for what forbids the type. It costs nothing.
 
-**Test.** `CheckOutcomeTest.announcedAnomalyWithoutAProofPassesOnlyExtraTypesThatPermitIt` and `announcedAnomalyWithoutAProofLeavesNoModelValidThatForbidsIt`, and `CheckerTest.resultListsTheTypesThatOnlyTheExtraTypesForbid`.
+**Test.** `CheckOutcomeTest.announcedAnomalyWithoutAProofPassesOnlyExtraTypesThatPermitIt` and `announcedAnomalyWithoutAProofLeavesNoModelValidThatForbidsIt`, and `CheckerTest.resultListsTheExtraTypesEvenIfAModelForbidsThem`.

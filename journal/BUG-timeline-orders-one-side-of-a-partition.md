@@ -14,6 +14,6 @@
 
 **Cost.** The final check decodes the times of each block again in which a stream lacked samples for 200 ms, and those of each supplementary timeline. A report for models without real-time order decodes the times of all blocks.
 
-**Remaining limits.** Two processes without a common recorder are unordered, which the bound shows. A cycle is not found if it needs edges of two timelines. These anomalies are not announced during the run, and an export has only the main timeline.
+**Remaining limits.** Two processes without a common recorder are unordered, which the bound shows. A cycle is not found if it needs edges of two timelines (`provesACycleWithARealtimeEdgeOnEachSide`, expected to fail): a search has one interval for each transaction, and such a cycle needs one for each clock. No fix was attempted. These anomalies are not announced during the run, and [an export](BUG-export-passes-without-the-order-of-its-run.md) only names them.
 
 **Test.** `PartitionedRunTest.provesAStaleReadOnTheMinoritySide`, `provesAStaleReadOfEachPairOfProcessesThatShareOneRecorder`, `uncertaintyCoversTheTimeInWhichTwoProcessesShareNoRecorder` and `decidesARunWithRandomPartitions`, which also passed 600 seeds, live and cold.

@@ -43,10 +43,10 @@ record AnomalyPolicy(
         forbidden, options.allModels() ? EnumSet.allOf(AnomalyType.class) : forbidden, byModel);
   }
 
-  /** Returns the types that {@code options} forbid, and would permit without their extra types. */
+  /** Returns the types that the extra types of {@code options} forbid under any model. */
   static Set<AnomalyType> listExtraTypes(CheckOptions options) {
-    Set<AnomalyType> types = listForbiddenTypes(options.models(), options);
-    types.removeAll(listForbiddenTypes(options.models(), options.withExtraAnomalyTypes(Set.of())));
+    Set<AnomalyType> types = listForbiddenTypes(List.of(), options);
+    types.removeAll(listForbiddenTypes(List.of(), options.withExtraAnomalyTypes(Set.of())));
     return types;
   }
 

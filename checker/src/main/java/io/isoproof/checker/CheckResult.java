@@ -16,8 +16,7 @@ import java.util.function.Predicate;
  *
  * @param reason one sentence that explains {@code verdict}
  * @param models the models that decided {@code verdict}
- * @param extraTypes the types that only {@link CheckOptions#extraAnomalyTypes} forbid, with those
- *     that they include
+ * @param extraTypes {@link CheckOptions#extraAnomalyTypes}, with the types that they include
  * @param proofs verified examples of each anomaly type that the options forbid, shortest first
  * @param permittedProofs with {@link CheckOptions#allModels}, examples of the types that only other
  *     models forbid
@@ -61,9 +60,9 @@ public record CheckResult(
         statistics);
   }
 
-  /** Returns this result with the verdict unknown, for a run that tested too little to pass. */
+  /** Returns this result with the overall verdict unknown. It keeps {@code modelVerdicts}. */
   public CheckResult withUnknownVerdict(String newReason) {
-    return withVerdicts(Verdict.UNKNOWN, newReason, withUnknownModels(_ -> true).modelVerdicts);
+    return withVerdicts(Verdict.UNKNOWN, newReason, modelVerdicts);
   }
 
   /**

@@ -98,13 +98,18 @@ class CheckerTest {
   }
 
   @Test
-  void resultListsTheTypesThatOnlyTheExtraTypesForbid() {
+  void resultListsTheExtraTypesEvenIfAModelForbidsThem() {
     CheckOptions options =
         CheckOptions.forModels(READ_COMMITTED)
             .withExtraAnomalyTypes(Set.of(AnomalyType.G1A, AnomalyType.G0_REALTIME));
 
     assertThat(Checker.check(parseHistory("ax1", "rx1"), options).extraTypes())
-        .containsExactly(AnomalyType.G0_PROCESS, AnomalyType.G0_REALTIME);
+        .containsExactlyInAnyOrder(
+            AnomalyType.G0,
+            AnomalyType.G0_PROCESS,
+            AnomalyType.G0_REALTIME,
+            AnomalyType.G1A,
+            AnomalyType.INCOMPATIBLE_ORDER);
   }
 
   @Test

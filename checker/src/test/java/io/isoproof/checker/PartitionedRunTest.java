@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stale reads during a partition of the worker processes and the recorders, which later heals. */
 class PartitionedRunTest {
@@ -215,6 +216,26 @@ class PartitionedRunTest {
 
     assertThat(Checker.check(history, ALL_MODELS).verdict()).isEqualTo(Verdict.VALID);
     assertThat(history.getMaxTimeUncertaintyMicros()).isBetween(4_500_000L, 4_600_000L);
+  }
+
+  /** Each real-time edge has samples of one recorder, and no message orders the two sides. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void provesACycleWithARealtimeEdgeOnEachSide() {
+    run.sampleClocks(2_000, "012", "012");
+    run.sampleClocks(500, "0", "12");
+    long firstKey = run.recordAppend(0);
+    long secondKey = run.recordAppend(1);
+    for (int length = 0; length < 2; length++) {
+      run.sampleClocks(1_000, "0", "12");
+      run.recordRead(0, secondKey, length);
+      run.recordRead(1, firstKey, length);
+    }
+    run.sampleClocks(3_000, "0", "12");
+    run.sampleClocks(5_000, "012", "012");
+    run.finishRun();
+
+    confirmFirstProof(Checker.check(history, ALL_MODELS));
   }
 
   @Test

@@ -2,23 +2,18 @@ package io.isoproof.cli;
 
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.digest.ReleasedDigests;
 import io.isoproof.history.jepsen.ExportFilter;
 import io.isoproof.history.jepsen.JepsenExporter;
 import io.isoproof.history.jepsen.JepsenFormat;
 import io.isoproof.run.config.Quantities;
-import io.isoproof.run.log.ControlRecord;
-import io.isoproof.run.log.RunLog;
-import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.outcome.ExportRecords;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -78,7 +73,7 @@ final class ExportCommand implements Runnable {
           JepsenExporter.exportHistory(
               history,
               filter,
-              selectControlRecords(history, filter),
+              ExportRecords.selectRecords(history, filter),
               format,
               new FileOutputStream(FileDescriptor.out));
       System.err.printf(
@@ -92,17 +87,6 @@ final class ExportCommand implements Runnable {
     } catch (IOException exception) {
       throw new BadInputException("cannot write to standard output: " + exception.getMessage());
     }
-  }
-
-  private static List<String> selectControlRecords(HistorySource history, ExportFilter filter) {
-    List<String> records = new ArrayList<>();
-    CheckOutcome.summarizeDurability(RunLog.readFromHistory(history))
-        .map(ControlRecord::encodeJson)
-        .ifPresent(records::add);
-    if (filter.equals(ExportFilter.ALL)) {
-      records.addAll(ReleasedDigests.selectRecords(history));
-    }
-    return records;
   }
 
   private static @Nullable Duration parseBound(String optionName, @Nullable String value) {

@@ -67,14 +67,13 @@ public final class MergedReport implements Report {
                         .map(file -> new ProofFile(cell.resolvePath(file.path()), file.proof())))
             .sorted(Comparator.comparingInt(file -> file.proof().transactions().size()))
             .toList();
-    outcome =
-        MergedOutcome.decideOutcome(
-            cells,
-            runFields.path(ResultsMerger.LOST_MACHINE_COUNT_FIELD).asLong(),
-            manifest
-                .configuration()
-                .resolveMaxLostCount(runFields.path(ResultsMerger.MACHINE_COUNT_FIELD).asLong()));
-    result = mergeCheckResults();
+    long lostMachineCount = runFields.path(ResultsMerger.LOST_MACHINE_COUNT_FIELD).asLong();
+    long maxLostCount =
+        manifest
+            .configuration()
+            .resolveMaxLostCount(runFields.path(ResultsMerger.MACHINE_COUNT_FIELD).asLong());
+    outcome = MergedOutcome.decideOutcome(cells, lostMachineCount, maxLostCount);
+    result = mergeCheckResults().withUnknownModels(_ -> lostMachineCount > maxLostCount);
   }
 
   private CheckResult mergeCheckResults() {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.checker.Verdict;
+import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.log.FaultRecord;
@@ -53,6 +55,7 @@ class MergedReportTest {
     STUCK,
     UNHEALTHY,
     LOST_MACHINE,
+    UNREAD_APPENDS,
     NO_DIRECTORY,
     DESTROYED,
     REFUSED,
@@ -191,6 +194,19 @@ class MergedReportTest {
         .isEqualTo(expectedKind != Kind.VALID);
   }
 
+  @ParameterizedTest
+  @CsvSource({"VALID, UNREAD_APPENDS, VALID", "INVALID, LOST_MACHINE, UNKNOWN"})
+  void modelThatPermitsTheAnomalyHasTheVerdictOfItsOwnCheck(
+      CellState first, CellState others, Verdict expectedVerdict) throws IOException {
+    maxLostCount = 1;
+
+    MergedReport report = mergeCells(first, others, others);
+
+    assertThat(report.getKind()).isNotEqualTo(Kind.VALID);
+    assertThat(report.result().modelVerdicts())
+        .containsEntry(ConsistencyModel.READ_COMMITTED, expectedVerdict);
+  }
+
   @Test
   void defaultMaxLostIsAFifthOfTheNodeMachinesOfAllCells() throws IOException {
     CellState[] states = Stream.generate(() -> CellState.VALID).limit(10).toArray(CellState[]::new);
@@ -314,6 +330,11 @@ class MergedReportTest {
             .addTransactions(state.name().startsWith("INVALID") ? READ_SKEW : SERIAL);
     return switch (state) {
       case GAP -> fixture.addGap();
+      case UNREAD_APPENDS ->
+          fixture.addTransactions(
+              "[:append 11 1] [:append 12 1] [:r 13 []]",
+              "[:append 11 2] [:append 13 1] [:r 12 []]",
+              "[:r 12 [1]] [:r 13 [1]]");
       case STUCK -> fixture.addStuckFault(node.name(), "kill -CONT 7");
       case UNHEALTHY -> fixture.addProcessExit("exited with code 139");
       case LOST_MACHINE -> fixture.loseMachine(node);

@@ -110,6 +110,17 @@ class StoredRunTest {
     if (name.equals("imported")) {
       types.add("missed-own-append");
       results.withObjectProperty("statistics").put("dependency-count", 21);
+    } else if (name.equals("unsealed")) {
+      // No model passes an unsealed run, whether or not another model fails it.
+      ObjectNode verdicts = results.withObjectProperty("model-verdicts");
+      verdicts
+          .deepCopy()
+          .forEachEntry(
+              (model, verdict) -> {
+                if (verdict.booleanValue()) {
+                  verdicts.put(model, "unknown");
+                }
+              });
     } else if (name.equals("lost-write")) {
       // The longest read of a divergent key gives ww edges, so G0-process hides a less severe type.
       types.remove("G1c-process");

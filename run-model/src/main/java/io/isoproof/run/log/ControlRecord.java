@@ -171,7 +171,8 @@ public sealed interface ControlRecord
 
   /**
    * A live checker has proven an anomaly of {@code anomalyType}, so a successor seals the history
-   * even if it cannot sweep. The verdict comes from the final check alone.
+   * even if it cannot sweep. The verdict comes from the final check alone. An export carries one
+   * for each proven type whose order it may lack.
    */
   record AnomalyAnnounced(long timeMillis, String anomalyType) implements ControlRecord {}
 

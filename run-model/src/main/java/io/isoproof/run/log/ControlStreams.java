@@ -41,10 +41,8 @@ public final class ControlStreams {
       if (stream.getFirst().contains(CoordinatorStarted.class.getSimpleName())
           && ControlRecord.decodeJson(stream.getFirst()) instanceof CoordinatorStarted start) {
         streamsByEpoch.put(start.epoch(), stream);
-      } else if (stream
-          .getFirst()
-          .contains(ControlRecord.DurabilityUndecided.class.getSimpleName())) {
-        streamsByEpoch.put(0, stream.subList(0, 1));
+      } else if (isExportedRecord(stream.getFirst())) {
+        streamsByEpoch.put(0, stream.stream().takeWhile(ControlStreams::isExportedRecord).toList());
       }
     }
     return Stream.concat(
@@ -52,5 +50,11 @@ public final class ControlStreams {
                 .map(json -> recordsByJson.computeIfAbsent(json, ControlRecord::decodeJson)),
             activities.stream())
         .toList();
+  }
+
+  /** Returns whether an export carries {@code json} instead of its run's log. */
+  private static boolean isExportedRecord(String json) {
+    return json.contains(ControlRecord.DurabilityUndecided.class.getSimpleName())
+        || json.contains(ControlRecord.AnomalyAnnounced.class.getSimpleName());
   }
 }

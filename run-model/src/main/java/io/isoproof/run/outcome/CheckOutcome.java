@@ -28,13 +28,19 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
    * @param checked a result that ignores the log
    */
   public static CheckOutcome decideOutcome(CheckResult checked, RunLog log) {
-    CheckResult result =
-        checked.withUnknownModels(
-            model -> findAnnouncedType(List.of(model), checked, log).isPresent());
     RunEvidence run =
         log.findRunStart()
-            .map(start -> RunEvidence.collectEvidence(start.configuration(), log, result))
+            .map(start -> RunEvidence.collectEvidence(start.configuration(), log, checked))
             .orElse(null);
+    List<Finding> findings = listLogFindings(run, log);
+    // The findings of a cluster with proofs omit a loss that has none.
+    boolean affectsAllModels =
+        Finding.decideKind(findings) == RunOutcome.Kind.UNKNOWN
+            || summarizeDurability(log).isPresent();
+    CheckResult result =
+        checked.withUnknownModels(
+            model ->
+                affectsAllModels || findAnnouncedType(List.of(model), checked, log).isPresent());
     if (result.verdict() == Verdict.INVALID) {
       List<Integer> invalidClusters =
           ProofClusters.listClusterIndexes(
@@ -45,20 +51,7 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
           invalidClusters.isEmpty() ? result : result.withReason(result.reason() + " " + origin),
           run);
     }
-    List<Finding> findings =
-        run == null
-            ? summarizeDurability(log)
-                .map(ControlRecord.DurabilityUndecided::sweepFailure)
-                .map(Finding::createUnknown)
-                .stream()
-                .toList()
-            : Stream.concat(
-                    run.listFindings(log).stream(),
-                    findMissingSeal(log)
-                        .or(() -> findMissingProof(result, log))
-                        .map(Finding::createUnknown)
-                        .stream())
-                .toList();
+    findMissingProof(result, log).map(Finding::createUnknown).ifPresent(findings::add);
     RunOutcome.Kind kind =
         result.verdict() == Verdict.UNKNOWN
             ? RunOutcome.Kind.UNKNOWN
@@ -74,6 +67,17 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
             ? result.withUnknownVerdict(reason)
             : result.withReason(reason),
         run);
+  }
+
+  /** Returns a mutable list of the findings that do not depend on the checked models. */
+  private static List<Finding> listLogFindings(@Nullable RunEvidence run, RunLog log) {
+    List<Finding> findings = new ArrayList<>(run == null ? List.of() : run.listFindings(log));
+    Optional<String> reason =
+        run == null
+            ? summarizeDurability(log).map(ControlRecord.DurabilityUndecided::sweepFailure)
+            : findMissingSeal(log);
+    reason.map(Finding::createUnknown).ifPresent(findings::add);
+    return findings;
   }
 
   /**
@@ -93,14 +97,19 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
         .or(log::findUndecidedDurability);
   }
 
-  /** Only the checker that proved a real-time anomaly keeps it after the timeline has changed. */
+  /**
+   * Only the checker that proved a real-time anomaly keeps it after the timeline has changed, and
+   * an export has less order than its run.
+   */
   private static Optional<String> findMissingProof(CheckResult result, RunLog log) {
     if (!result.proofs().isEmpty()) {
       return Optional.empty();
     }
     return findAnnouncedType(result.models(), result, log)
         .map(
-            "A live checker proved %s during the run, but this check has no proof of it."
+            (log.findRunStart().isPresent()
+                    ? "A live checker proved %s during the run, but this check has no proof of it."
+                    : "The run proved %s, but its export lacks the order that the proof needs. Check the run's directory.")
                 ::formatted);
   }
 

@@ -42,6 +42,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -233,6 +234,53 @@ class CheckOutcomeTest {
     assertThat(decideOutcomeWithoutAnnouncedProof(Set.of()).result().modelVerdicts())
         .containsEntry(ConsistencyModel.SERIALIZABLE, Verdict.VALID)
         .containsEntry(ConsistencyModel.STRICT_SERIALIZABLE, Verdict.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // An announced anomaly without a proof, for the model or for the extra type.
+    "'[:append 1 1]', G-single-item-realtime, , 60",
+    "'[:append 1 1]', G-single-item-realtime, G_SINGLE_ITEM_REALTIME, 60",
+    // Unread appends, which leave only some models undecided.
+    "'[:append 1 1] [:append 2 1] [:r 3 []]; [:append 1 2] [:append 3 1] [:r 2 []]; [:r 2 [1]] [:r 3 [1]]', , , 60",
+    // A read skew in a run with too few commits.
+    "'[:append 1 1] [:append 2 1]; [:r 1 []] [:r 2 [1]]', , , 3"
+  })
+  void verdictOfEachModelEqualsThatOfItsOwnCheck(
+      String transactions, String announcedType, AnomalyType extraType, int commitSeconds)
+      throws IOException {
+    LoggedRun run = new LoggedRun();
+    run.appendsCommit = second -> second < commitSeconds;
+    if (announcedType != null) {
+      run.addRecord(new ControlRecord.AnomalyAnnounced(0, announcedType));
+    }
+    String operations =
+        Stream.of(transactions.split(";"))
+            .map(
+                "{:type :invoke, :process 0, :value [%1$s]} {:type :ok, :process 0, :value [%1$s]}"
+                    ::formatted)
+            .collect(Collectors.joining());
+    try (JepsenHistory history = readHistory(operations.getBytes(UTF_8))) {
+      Function<ConsistencyModel, CheckResult> check =
+          model -> {
+            CheckOptions options =
+                CheckOptions.forModels(model)
+                    .withExtraAnomalyTypes(extraType == null ? Set.of() : Set.of(extraType))
+                    .withAllModels(true);
+            return CheckOutcome.decideOutcome(
+                    Checker.checkTransactions(history, options), run.createLog())
+                .result();
+          };
+      Map<ConsistencyModel, Verdict> expectedVerdicts =
+          check.apply(ConsistencyModel.SERIALIZABLE).modelVerdicts().keySet().stream()
+              .collect(Collectors.toMap(model -> model, model -> check.apply(model).verdict()));
+
+      for (ConsistencyModel model : expectedVerdicts.keySet()) {
+        assertThat(check.apply(model).modelVerdicts())
+            .as("-c %s", model)
+            .isEqualTo(expectedVerdicts);
+      }
+    }
   }
 
   private static CheckOutcome decideOutcomeWithoutAnnouncedProof(Set<AnomalyType> extraTypes) {

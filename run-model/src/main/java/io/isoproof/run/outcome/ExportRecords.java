@@ -1,0 +1,54 @@
+package io.isoproof.run.outcome;
+
+import io.isoproof.checker.CheckOptions;
+import io.isoproof.checker.CheckResult;
+import io.isoproof.checker.Checker;
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.digest.ReleasedDigests;
+import io.isoproof.history.jepsen.ExportFilter;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.proof.OrderScope;
+import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.RunLog;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Selects the control records without which an export could pass although its run does not. */
+public final class ExportRecords {
+  private ExportRecords() {}
+
+  /** Returns the records, as JSON, for the part of {@code history} that {@code filter} keeps. */
+  public static List<String> selectRecords(HistorySource history, ExportFilter filter) {
+    RunLog log = RunLog.readFromHistory(history);
+    List<String> records = new ArrayList<>();
+    CheckOutcome.summarizeDurability(log).map(ControlRecord::encodeJson).ifPresent(records::add);
+    if (filter.equals(ExportFilter.ALL)) {
+      for (AnomalyType type : listProvenOrderTypes(history, log)) {
+        records.add(new ControlRecord.AnomalyAnnounced(0, type.toString()).encodeJson());
+      }
+      records.addAll(ReleasedDigests.selectRecords(history));
+    }
+    return records;
+  }
+
+  /**
+   * Returns the proven types with process or real-time edges. An export has the order of the main
+   * timeline only, and only a check finds the anomalies of a supplementary one.
+   */
+  private static Set<AnomalyType> listProvenOrderTypes(HistorySource history, RunLog log) {
+    Set<AnomalyType> types = EnumSet.allOf(AnomalyType.class);
+    types.removeIf(type -> !log.getAnnouncedAnomalyTypes().contains(type.toString()));
+    if (!history.listSupplementaryTimelines().isEmpty()) {
+      CheckOptions options =
+          CheckOptions.forModels(ConsistencyModel.STRICT_SERIALIZABLE).withAllModels(true);
+      CheckResult result = Checker.checkTransactions(history, options);
+      types.addAll(result.proofs().keySet());
+      types.addAll(result.permittedProofs().keySet());
+    }
+    types.removeIf(type -> type.getOrderScope() == OrderScope.NONE);
+    return types;
+  }
+}
