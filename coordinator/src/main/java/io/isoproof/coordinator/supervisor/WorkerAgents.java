@@ -59,10 +59,27 @@ final class WorkerAgents {
   /** Returns the agents that never failed, or else those that did not recently. */
   List<AgentDescription> listEligibleAgents() {
     List<AgentDescription> agents = listAgents(name -> !failureMillisByAgent.containsKey(name));
-    long retryMillis = context.getClockMillis() - RETRY_MILLIS;
+    return agents.isEmpty() ? listAgentsWithoutFailure(RETRY_MILLIS) : agents;
+  }
+
+  /**
+   * Returns the eligible agents outside {@code host}, or else those that have not failed for half
+   * of {@code timeouts.recovery}, because only they may have a route to a node.
+   */
+  List<AgentDescription> listMoveTargets(String host) {
+    Predicate<AgentDescription> isOnOtherHost = agent -> !agent.host().equals(host);
+    List<AgentDescription> agents = listEligibleAgents().stream().filter(isOnOtherHost).toList();
     return agents.isEmpty()
-        ? listAgents(name -> failureMillisByAgent.getOrDefault(name, retryMillis) <= retryMillis)
+        ? listAgentsWithoutFailure(context.getTimeouts().recovery().toMillis() / 2).stream()
+            .filter(isOnOtherHost)
+            .filter(agent -> !startFailuresByAgent.containsKey(agent.name()))
+            .toList()
         : agents;
+  }
+
+  private List<AgentDescription> listAgentsWithoutFailure(long durationMillis) {
+    long sinceMillis = context.getClockMillis() - durationMillis;
+    return listAgents(name -> failureMillisByAgent.getOrDefault(name, sinceMillis) <= sinceMillis);
   }
 
   /** Returns the eligible agents, or else all that have the role. */

@@ -236,10 +236,7 @@ public final class WorkerSupervisor {
     if (mode == Mode.CLOSED || process.isAwaitingLog()) {
       return mode != Mode.CLOSED;
     }
-    List<AgentDescription> others =
-        agents.listEligibleAgents().stream()
-            .filter(agent -> process.findHost().filter(agent.host()::equals).isEmpty())
-            .toList();
+    List<AgentDescription> others = agents.listMoveTargets(process.findHost().orElse(""));
     List<AgentDescription> unused =
         others.stream().filter(agent -> !process.hasLeftHost(agent.host())).toList();
     Optional<AgentDescription> target =

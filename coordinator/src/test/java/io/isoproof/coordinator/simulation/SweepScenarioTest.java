@@ -169,6 +169,28 @@ class SweepScenarioTest extends SweepScenario {
   }
 
   @Test
+  void onlyWorkerProcessReturnsToAMachineThatWasCutOffFromTheRecorders() {
+    startRun(DatabaseDefect.NONE);
+    run.database.cutOffMachine = fleet.getMachine("worker-2");
+    SimulatedMachine machine = fleet.getMachine("worker-1");
+    run.scheduleInPhase(RunPhase.RUNNING, 15_000, () -> machine.workersCutOff = true);
+    run.scheduleInPhase(RunPhase.RUNNING, 29_000, () -> machine.workersCutOff = false);
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.PASSED);
+  }
+
+  @Test
+  void slowNodePassesAlthoughTheOtherWorkerMachineStaysCutOff() {
+    startRun(DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 15_000, () -> fleet.getMachine("worker-1").workersCutOff = true);
+    run.scheduleInPhase(RunPhase.RUNNING, 29_000, () -> run.database.getNode(2).hung = true);
+    run.scheduleInPhase(RunPhase.SWEEPING, 55_000, () -> run.database.getNode(2).hung = false);
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.PASSED);
+  }
+
+  @Test
   void readyNodeIsNotBlamedIfOnlyOneMachineCanTryIt() {
     startRun(DatabaseDefect.NONE);
     run.database.cutOffMachine = fleet.getMachine("worker-1");
