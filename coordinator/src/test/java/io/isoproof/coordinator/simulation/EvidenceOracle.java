@@ -263,7 +263,10 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                         earlier.specification().role() == TargetRole.DATABASE
                             && earlier.specification().computeClusterIndex()
                                 == database.clusterIndex)
-                .anyMatch(earlier -> mayAwaitHeal(earlier, dueMillis, decisionMillis)),
+                .anyMatch(
+                    earlier ->
+                        mayAwaitHeal(earlier, dueMillis, decisionMillis)
+                            || mayAwaitAgentCheck(earlier, dueMillis)),
         "the cluster had recovered before %s",
         skip);
   }
@@ -285,6 +288,24 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             && run.fleet.coordinatorMachines.stream()
                 .anyMatch(machine -> machine.equals(node.database().cutOffMachine));
     return TOLERANCE_MILLIS + (needsAgents ? ReadinessMonitor.AGENT_CHECK_INTERVAL_MILLIS : 0);
+  }
+
+  /** Only agents can find a target ready if the coordinator's route to it is broken. */
+  private boolean mayAwaitAgentCheck(FaultRecord fault, long dueMillis) {
+    ScheduledFault scheduled = truth.schedule.get(fault.id() - 1);
+    long endMillis = toVirtualMillis(scheduled.startMillis() + scheduled.durationMillis());
+    return endMillis <= dueMillis
+        && dueMillis - endMillis <= TOLERANCE_MILLIS + ReadinessMonitor.AGENT_CHECK_INTERVAL_MILLIS
+        && truth.nodes.stream()
+            .filter(node -> fault.specification().targets().contains(node.name()))
+            .anyMatch(
+                node ->
+                    truth.hasFailure(
+                        endMillis,
+                        dueMillis,
+                        failure ->
+                            failure.kind() == FailureKind.BROKEN_ROUTE
+                                && failure.hidesAgent(node.machine())));
   }
 
   private boolean awaitsAgentToStart(SimulatedDatabase database, long dueMillis) {

@@ -215,7 +215,12 @@ record ExpectedFindings(RunTruth truth) {
   /** Only a run without a proof is left to a heal, which would repeat the sweep. */
   boolean isSweepAbandoned(SimulatedDatabase database) {
     return truth.run.decidedKinds.contains(RunOutcome.Kind.INVALID)
-        && truth.hasLateFailure(failure -> !truth.isTolerated(failure))
+        && (truth.hasLateFailure(failure -> !truth.isTolerated(failure))
+            || truth
+                .listWorkerMachines(
+                    truth.observer.sealRequestMillis - RunTruth.DETECTION_MILLIS,
+                    truth.observer.sealRequestMillis)
+                .isEmpty())
         && truth.log.listSweeps().get(database.clusterIndex).failure() != null;
   }
 

@@ -284,6 +284,21 @@ class RunSimulationTest {
   }
 
   @Test
+  void probeMovesToAMachineThatWasCutOffFromTheRecorders() {
+    assertNoVariedViolation(3_318_428);
+  }
+
+  @Test
+  void invalidRunWithoutAWorkerMachineIsSealedWithoutASweep() {
+    assertNoVariedViolation(3_417_668);
+  }
+
+  @Test
+  void faultIsSkippedWhileAgentsCheckATargetBehindABrokenRoute() {
+    assertNoVariedViolation(3_419_522);
+  }
+
+  @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
       assertThat(recordTrace(seed)).as("seed %d", seed).isEqualTo(recordTrace(seed));

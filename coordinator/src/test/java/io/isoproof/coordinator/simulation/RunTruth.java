@@ -247,15 +247,23 @@ final class RunTruth {
         observer.attemptStartMillis + run.configuration.timeouts().recovery().toMillis();
     return database.nodeCount == 1
         && database.cutOffMachine != null
-        && run.fleet.machines.stream()
-            .filter(machine -> machine.roles.contains(Role.WORKER))
-            .filter(machine -> !machine.equals(database.cutOffMachine))
-            .allMatch(
-                machine ->
-                    hasFailure(
-                        Math.min(endMillis, deadlineMillis - DETECTION_MILLIS),
-                        deadlineMillis,
-                        failure -> failure.isLong() && failure.stopsWorkers(machine)));
+        && listWorkerMachines(
+                Math.min(endMillis, deadlineMillis - DETECTION_MILLIS), deadlineMillis)
+            .stream()
+            .allMatch(database.cutOffMachine::equals);
+  }
+
+  /** Returns the machines on which no long failure stops workers at any time in the range. */
+  List<SimulatedMachine> listWorkerMachines(long fromMillis, long toMillis) {
+    return run.fleet.machines.stream()
+        .filter(machine -> machine.roles.contains(Role.WORKER))
+        .filter(
+            machine ->
+                !hasFailure(
+                    fromMillis,
+                    toMillis,
+                    failure -> failure.isLong() && failure.stopsWorkers(machine)))
+        .toList();
   }
 
   /**

@@ -369,14 +369,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
 
   private boolean cutsOffAllWorkers(InjectedFailure failure) {
     return failure.kind() == FailureKind.PARTITION
-        && run.fleet.machines.stream()
-            .filter(machine -> machine.roles.contains(Role.WORKER))
-            .allMatch(
-                machine ->
-                    truth.hasFailure(
-                        failure.startMillis(),
-                        truth.getEndMillis(failure),
-                        other -> other.isLong() && other.stopsWorkers(machine)));
+        && truth.listWorkerMachines(failure.startMillis(), truth.getEndMillis(failure)).isEmpty();
   }
 
   /** Without a majority, no recorder is replaced. */

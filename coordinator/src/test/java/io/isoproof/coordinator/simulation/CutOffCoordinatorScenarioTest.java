@@ -1,0 +1,39 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.run.schedule.ScheduleOptions;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Simulated runs whose only coordinator is cut off with one recorder, while the workers go on. */
+class CutOffCoordinatorScenarioTest {
+  /** The seed decides whether the heal adopts the records that only the cut-off recorder has. */
+  @Test
+  @ExpectedToFail("The duration ends when the coordinator gives up, which no worker learns")
+  void durationIncludesTheWorkloadAfterTheCoordinatorGaveUp() {
+    assertThat(LongStream.range(0, 5).map(CutOffCoordinatorScenarioTest::measureDurationMillis))
+        .allMatch(durationMillis -> durationMillis > 95_000);
+  }
+
+  private static long measureDurationMillis(long seed) {
+    try (SimulatedFleet fleet =
+        new SimulatedFleet(new Simulator(seed), SimulatedFleet.Layout.SHARED, false)) {
+      SimulatedRun run =
+          new SimulatedRun(
+              fleet,
+              SimulatedRun.createConfiguration(1, 100, 2, ScheduleOptions.NONE),
+              DatabaseDefect.NONE);
+      FailureInjector injector = new FailureInjector(run);
+      injector.scheduleMachineFailure(
+          2_000, "machine-1", FailureKind.PARTITION, FailureInjector.PERMANENT);
+      run.awaitEnd();
+      run.simulator.sleepMillis(60_000);
+      injector.repairAll();
+      run.healRun();
+      return run.checkStoredHistory().run().duration().actualMillis();
+    }
+  }
+}
