@@ -6,8 +6,8 @@
 
 **Cause.** `CleanStop` excused the wrapper's code without reading the daemon's.
 
-**Fix.** A daemon's code is judged like that of any server. Before Linux 6.15 it cannot be read, so `node-exits` is not checked. The same holds there for a node whose exit watcher was killed.
+**Fix.** A daemon's code is judged like that of any server. Before Linux 6.15, `node-exits` is not checked for a node whose exit watcher was killed.
 
-**Cost.** Before Linux 6.15, such runs exit with 2 instead of 0. A daemon can be declared as a service instead.
+**Open.** Before Linux 6.15, a daemon's code cannot be read. Reporting `not-checked` there [made correct setups exit with 2](BUG-old-kernel-wrapped-stop-is-unknown.md), and was undone.
 
-**Test.** `CleanStopTest`: `trapReportsTheFailureOfItsDaemon`, its variant `WithoutPidfds`, and `failedStopIsNotCleanWithoutAnExitWatcherOrPidfds`.
+**Test.** `CleanStopTest`: `trapReportsTheFailureOfItsDaemon` and `failedStopIsNotCleanWithoutAnExitWatcherOrPidfds`. `trapReportsTheFailureOfItsDaemonWithoutPidfds` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Without an exit watcher.** The failed stop of such a node counted as clean. The agent now reads its code from a pidfd: `CleanStopTest.failedStopIsNotCleanAfterTheExitWatcherWasKilled`.
 
-**Open.** That needs Linux 6.15. On earlier kernels only a parent or a tracer learns the code, and Yama commonly forbids tracing. `failedStopIsNotCleanWithoutAnExitWatcherOrPidfds` is expected to fail.
+That needs Linux 6.15. On earlier kernels only a parent or a tracer learns the code, and Yama commonly forbids tracing. `node-exits` is not checked there, which `failedStopIsNotCleanWithoutAnExitWatcherOrPidfds` tests.

@@ -6,8 +6,8 @@
 
 **Cause.** The wrapper got the signal only after 90% of the timeout, so that its exit would not lose the server's code.
 
-**Fix.** The wrapper of a server that ignores the signal gets it at once. Otherwise it gets it after the timeout, while the server is suspended. If another signal then becomes pending for the server, the timeout starts again.
+**Fix.** The wrapper of a server that ignores the signal gets it at once. Otherwise it gets it after the timeout, while the server is suspended. The timeout starts again, and the server resumes once another signal is pending for it. A first version waited only 5 s, and gave up at a forwarded SIGTERM. An independent tester of stops showed that this killed a correct PostgreSQL under a trap that `sleep 10` deferred, and under one that sent SIGTERM and then SIGINT.
 
-**Test.** `CleanStopTest`: `serverThatOnlyItsWrapperCanStopGetsTheWholeTimeout`, with the control `serverThatHangsAfterATranslatedSignalExceedsTheTimeout`.
+**Test.** `CleanStopTest`: `serverThatOnlyItsWrapperCanStopGetsTheWholeTimeout`, `wrapperThatTranslatesTheSignalLateStopsCleanly` and `wrapperThatForwardsTheSignalBeforeItTranslatesItStopsCleanly`, with the control `serverThatHangsAfterATranslatedSignalExceedsTheTimeout`.
 
 **Cost.** Such a stop takes longer than the timeout. [Cases 3 and 4](stop-rule.md#cases-that-look-the-same-from-outside) are new: `slowServerUnderATranslatingWrapperExceedsTheTimeout` and `serverThatItsWrapperStopsWithoutASignalStopsCleanly` are expected to fail.

@@ -14,19 +14,19 @@
 | A trap that sends another signal | passes | fails | fails (3) | passes |
 | A trap that stops the server without a signal | passes | fails | fails | passes if it ignores the signal (4) |
 | Relays the output, so it is not suspended | passes | fails (5) | fails | as for its trap |
-| Starts a daemon | passes (6) | fails (6) | fails | as for its trap |
+| Starts a daemon | passes | fails (6) | fails | as for its trap |
 | Never exits | passes (7) | fails | fails | fails |
 
 ## Cases that look the same from outside
 
-The losers of 1 to 5 are expected failures in `CleanStopTest`.
+The losers of 1 to 6 are expected failures in `CleanStopTest`.
 
 1. `set -e; server & trap 'kill $!' EXIT; wait` exits with 1 on its own after a clean server exit. So does a wrapper whose step after the server fails. Both fail, because the first is easy to repair: `kill $! || true`.
 2. A trap that runs after the server's exit returns 1 because its `kill` fails, or because a real step does. Both pass, because the harness caused the first. Other codes count.
-3. A server that needs between one and two timeouts exits after the translated signal, as does one that began its shutdown only then. Both pass, because PostgreSQL under `trap 'pg_ctl stop' TERM` is of the second kind.
+3. A server that needs between one and two timeouts exits after the translated signal, as does one that began its shutdown only then. Both pass, because PostgreSQL under `trap 'pg_ctl stop' TERM` is of the second kind. The listening socket does not tell them apart: a server may keep it while it saves its data, or close it and then wait for its clients. Nor does CPU use: a shutdown may wait for a disk or a peer.
 4. A server that handles the signal and exits only after its wrapper's trap has run looks like a slow one. Both fail, unless the trap sends another signal.
-5. Before Linux 6.15, only a running wrapper learns the code of the server that it reaps. Its code stands in if it exits on its own or with 0, or no correct database could pass under it.
-6. Before Linux 6.15, a daemon's code is lost, and `node-exits` is not checked.
+5. Before Linux 6.15, only a running wrapper learns the code of the server that it reaps. The wrapper's code stands in, or no correct database could pass under it.
+6. Before Linux 6.15, a daemon's code is lost, like a service's. Its failure passes unless the wrapper reports it with another code than 1 or 127.
 7. `trap 'kill $!' TERM; server & while :; do sleep 1; done` never exits, like a wrapper that hangs. Both pass if all other processes from before the stop have exited, because the database has stopped.
 
 ## Rejected
@@ -36,5 +36,6 @@ The losers of 1 to 5 are expected failures in `CleanStopTest`.
 | Signal the wrapper first | `trap 'kill -9 $!' EXIT` would crash the server, and a wrapper that exits first loses the code before Linux 6.15 |
 | Never signal the wrapper of a running server | It fails the servers of case 3 |
 | Make the exit watcher a subreaper | A shell cannot call `prctl`, and the watcher must outlive the agent |
+| Report `not-checked` for a wrapped server whose code the kernel does not keep | [Correct setups exit with 2 in every run](BUG-old-kernel-wrapped-stop-is-unknown.md) |
 
-**Cost.** A server that handles the signal without exiting takes the whole timeout before its wrapper stops it, instead of half. A hung server under a trap is killed up to 5 s later. The coordinator allows a stop twice the timeout. If the agent restarts during a stop, the wrapper is resumed, and only its code is judged.
+**Cost.** A server that handles the signal without exiting takes the whole timeout before its wrapper stops it, instead of half. A hung server under a trap is killed after up to twice the timeout. The coordinator allows a stop twice the timeout.

@@ -2,6 +2,7 @@ package io.isoproof.agent.os;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A snapshot of one process or thread, from the fields of proc_pid_stat(5). */
+@JsonAutoDetect(isGetterVisibility = JsonAutoDetect.Visibility.NONE)
 public record ProcessEntry(
     long pid,
     char state,
@@ -122,6 +124,10 @@ public record ProcessEntry(
   public boolean isWaitingForChild() {
     return threadCount == 1
         && WAIT_FUNCTION.matcher(readText(new File(PROC, pid + "/wchan")).orElse("")).find();
+  }
+
+  public boolean isTracerOf(ProcessEntry tracee) {
+    return tracee.readStatusField("TracerPid:").orElse(0L) == pid;
   }
 
   /** Returns whether the process has a handler for {@code signal}. */

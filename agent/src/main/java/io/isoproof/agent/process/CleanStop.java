@@ -43,6 +43,8 @@ record CleanStop(
   /** How long a process that outlives the server and the root may take to exit without a signal. */
   private static final Duration REMAINING_EXIT_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration SERVER_SCAN_INTERVAL = Duration.ofMillis(50);
+
   /** The codes of a shell whose {@code kill} or {@code wait} finds that its server is gone. */
   private static final Set<Integer> MISSING_SERVER_CODES = Set.of(1, 127);
 
@@ -76,7 +78,7 @@ record CleanStop(
       onExitRequested.run();
     } else if (stopCommand.isEmpty()) {
       onExitRequested.run();
-      var signals = new StopSignals(incarnation, processes, serverFinder, reader, timeout);
+      var signals = new StopSignals(incarnation, processes, reader, timeout);
       wrapperState = signals.sendSignals();
       deadlineNanos = signals.getDeadlineNanos();
     } else {
@@ -86,7 +88,7 @@ record CleanStop(
     boolean exited =
         wrapperState != WrapperState.SERVER_TIMED_OUT
             && ProcessEntry.awaitExits(processes.servers(), deadlineNanos)
-            && awaitOtherExits(role, processes, deadlineNanos);
+            && awaitOtherExits(role, processes, timeout, deadlineNanos);
     boolean rootExited = !tree.isRootAlive();
     tree.kill();
     ProcessTree.killProcesses(processes.members()); // Includes children that left the session.
@@ -100,16 +102,22 @@ record CleanStop(
    * node's data. A wrapper need not exit, because it may wait for a server that is already gone.
    * The signal is SIGTERM, because a shell's background processes ignore SIGINT.
    */
-  private boolean awaitOtherExits(Role role, NodeProcesses processes, long deadlineNanos)
-      throws IOException {
+  private boolean awaitOtherExits(
+      Role role, NodeProcesses processes, Duration timeout, long deadlineNanos) throws IOException {
     List<ProcessEntry> children = List.of();
-    if (role == Role.NODE
-        && stopCommand.isEmpty()
-        && !ProcessEntry.awaitExits(
-            processes.root(), deadlineNanos - (deadlineNanos - System.nanoTime()) / 10)) {
-      // A shell defers its trap during a foreground command, such as tail -f.
-      children = processes.members().stream().filter(m -> !processes.root().contains(m)).toList();
-      ProcessTree.sendSignal(Signal.TERM, children);
+    if (role == Role.NODE && stopCommand.isEmpty()) {
+      if (!stopRestartedServers(
+          processes, timeout, deadlineNanos - (deadlineNanos - System.nanoTime()) / 10)) {
+        return false;
+      }
+      if (incarnation.tree().isRootAlive()) {
+        // A shell defers its trap during a foreground command, such as tail -f.
+        children = processes.members().stream().filter(m -> !processes.root().contains(m)).toList();
+        ProcessTree.sendSignal(Signal.TERM, children);
+        if (!stopRestartedServers(processes, timeout, deadlineNanos)) {
+          return false;
+        }
+      }
     }
     if (!ProcessEntry.awaitExits(processes.root(), deadlineNanos)) {
       return !processes.servers().isEmpty() && children.stream().noneMatch(ProcessEntry::isAlive);
@@ -126,6 +134,27 @@ record CleanStop(
     return ProcessEntry.awaitExits(remaining, deadlineNanos);
   }
 
+  /**
+   * Signals each new server once it listens, until the root exits or {@code deadlineNanos}. A shell
+   * defers its trap while such a server runs. Returns whether each exited within {@code timeout}.
+   */
+  private boolean stopRestartedServers(
+      NodeProcesses processes, Duration timeout, long deadlineNanos) throws IOException {
+    do {
+      List<ProcessEntry> servers =
+          NodeProcesses.selectTopmostProcesses(serverFinder.get()).stream()
+              .filter(server -> !NodeProcesses.containsPid(processes.members(), server.pid()))
+              .toList();
+      ProcessTree.sendSignal(incarnation.stopSignal(), servers);
+      if (!ProcessEntry.awaitExits(servers, System.nanoTime() + timeout.toNanos())) {
+        return false;
+      }
+    } while (System.nanoTime() - deadlineNanos < 0
+        && !ProcessEntry.awaitExits(
+            processes.root(), System.nanoTime() + SERVER_SCAN_INTERVAL.toNanos()));
+    return true;
+  }
+
   private List<ProcessEntry> listRemainingMembers(NodeProcesses processes) {
     Set<Long> listedPids = new HashSet<>();
     return Stream.concat(incarnation.tree().findMembers().stream(), processes.members().stream())
@@ -133,7 +162,10 @@ record CleanStop(
         .toList();
   }
 
-  /** Judges a stop that ended in time. A service has no exit codes. */
+  /**
+   * Judges a stop that ended in time. A service has no exit codes. Before Linux 6.15, neither has a
+   * server that was reaped by a process other than the exit watcher.
+   */
   private StopResult judgeCodes(
       NodeProcesses processes, WrapperState wrapperState, boolean rootExited, ExitCodeReader reader)
       throws IOException {
@@ -162,16 +194,8 @@ record CleanStop(
                 serverCodes.stream().mapToInt(Integer::intValue))
             .filter(code -> !incarnation.isCleanExit(code))
             .findFirst();
-    // A wrapper that has reaped its server must pass the code on.
-    boolean hasForwardedCode =
-        !processes.parents().isEmpty()
-            && (wrapperState == WrapperState.UNSIGNALLED || rootCode.orElse(-1) == 0);
-    boolean lacksServerCode =
-        serverCodes.size() < processes.wrappedServers().size() && !hasForwardedCode;
     return new StopResult(
-        false,
-        abnormalExitCode,
-        abnormalExitCode.isEmpty() && (lacksServerCode || (rootExited && rootCode.isEmpty())));
+        false, abnormalExitCode, abnormalExitCode.isEmpty() && rootExited && rootCode.isEmpty());
   }
 
   private void runStopCommand(Duration timeout) {

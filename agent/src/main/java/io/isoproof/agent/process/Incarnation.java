@@ -1,8 +1,10 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.os.ListeningSockets;
+import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param service whether a command stops the process, instead of {@code stopSignal}
  * @param exitWatcher null unless the process is a node that runs in the foreground
  * @param serverSockets the sockets on which the node's server listened when it was last ready
+ * @param servers the owners of {@code serverSockets} at that time, without their children
  */
 record Incarnation(
     ProcessTree tree,
@@ -18,12 +21,25 @@ record Incarnation(
     boolean service,
     String workingDirectory,
     @Nullable ExitWatcher exitWatcher,
-    @Nullable ListeningSockets serverSockets) {
+    @Nullable ListeningSockets serverSockets,
+    @Nullable List<ProcessEntry> servers) {
+  Incarnation(
+      ProcessTree tree,
+      Signal stopSignal,
+      boolean service,
+      String workingDirectory,
+      @Nullable ExitWatcher exitWatcher) {
+    this(tree, stopSignal, service, workingDirectory, exitWatcher, null, null);
+  }
+
   boolean isCleanExit(int exitCode) {
     return exitCode == 0 || exitCode == stopSignal.getExitCode();
   }
 
   Incarnation withServerSockets(ListeningSockets sockets) {
-    return new Incarnation(tree, stopSignal, service, workingDirectory, exitWatcher, sockets);
+    List<ProcessEntry> owners =
+        NodeProcesses.selectTopmostProcesses(sockets.selectOwners(tree.findMembers()));
+    return new Incarnation(
+        tree, stopSignal, service, workingDirectory, exitWatcher, sockets, owners);
   }
 }

@@ -8,6 +8,7 @@ import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.network.NodeProcess;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.ExitCodeReader;
 import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
@@ -154,8 +155,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
               stopSignal,
               false,
               plan.workingDirectory().toString(),
-              started.getExitWatcher(),
-              null));
+              started.getExitWatcher()));
       started.releaseBarrier();
     } catch (IOException e) {
       started.closeInput();
@@ -202,7 +202,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   }
 
   private static Incarnation createServiceIncarnation(ProcessTree tree, LaunchPlan plan) {
-    return new Incarnation(tree, Signal.TERM, true, plan.workingDirectory().toString(), null, null);
+    return new Incarnation(tree, Signal.TERM, true, plan.workingDirectory().toString(), null);
   }
 
   private Path resolveStartFile() {
@@ -317,6 +317,23 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   @Override
   public boolean awaitExit(Duration timeout) throws IOException {
     return Polling.waitUntil(timeout, () -> !isAlive());
+  }
+
+  @Override
+  public OptionalInt awaitAbnormalServerCode(Duration timeout) throws IOException {
+    Incarnation incarnation = getIncarnation();
+    List<ProcessEntry> servers = incarnation.servers();
+    if (servers == null || incarnation.service()) {
+      return OptionalInt.empty();
+    }
+    try (ExitCodeReader reader = new ExitCodeReader()) {
+      reader.watchProcesses(servers);
+      ProcessEntry.awaitExits(servers, System.nanoTime() + timeout.toNanos());
+      return reader.readExitCodes(servers).stream()
+          .mapToInt(Integer::intValue)
+          .filter(code -> !incarnation.isCleanExit(code))
+          .findFirst();
+    }
   }
 
   @Override

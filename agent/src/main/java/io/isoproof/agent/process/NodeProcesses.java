@@ -1,11 +1,7 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.os.ProcessEntry;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -14,7 +10,8 @@ import java.util.stream.Stream;
  * @param root empty if it has exited
  * @param wrappedServers the servers that are no child of a server. Empty if the root is a server
  * @param parents the members that have a child in {@code wrappedServers}. A daemon has none
- * @param siblings the other children of the wrappers around {@code wrappedServers}
+ * @param wrappers {@code parents} and their ancestors among the members, each before its children
+ * @param siblings the other children of {@code wrappers}
  */
 record NodeProcesses(
     List<ProcessEntry> members,
@@ -22,6 +19,7 @@ record NodeProcesses(
     List<ProcessEntry> servers,
     List<ProcessEntry> wrappedServers,
     List<ProcessEntry> parents,
+    List<ProcessEntry> wrappers,
     List<ProcessEntry> siblings) {
   static final NodeProcesses NONE = classifyMembers(0, List.of(), List.of());
 
@@ -32,15 +30,18 @@ record NodeProcesses(
         members.stream().filter(member -> containsPid(knownServers, member.pid())).toList();
     List<ProcessEntry> wrapped =
         containsPid(servers, rootPid) ? List.of() : selectTopmostProcesses(servers);
+    List<ProcessEntry> wrappers = selectAncestors(wrapped, members);
     return new NodeProcesses(
         members,
         members.stream().filter(member -> member.pid() == rootPid).toList(),
         servers,
         wrapped,
+        selectParents(wrapped, members),
+        wrappers,
         members.stream()
-            .filter(member -> wrapped.stream().anyMatch(entry -> entry.parentPid() == member.pid()))
-            .toList(),
-        selectSiblings(wrapped, members));
+            .filter(member -> containsPid(wrappers, member.parentPid()))
+            .filter(member -> !wrappers.contains(member) && !wrapped.contains(member))
+            .toList());
   }
 
   /** Returns those of {@code processes} whose parent is not among them. */
@@ -52,23 +53,21 @@ record NodeProcesses(
     return processes.stream().anyMatch(entry -> entry.pid() == pid);
   }
 
-  private static List<ProcessEntry> selectSiblings(
-      List<ProcessEntry> servers, List<ProcessEntry> members) {
-    Map<Long, Long> parentByPid =
-        members.stream().collect(Collectors.toMap(ProcessEntry::pid, ProcessEntry::parentPid));
-    Set<Long> wrapperPids = new HashSet<>();
-    for (ProcessEntry server : servers) {
-      long pid = server.parentPid();
-      while (parentByPid.containsKey(pid) && wrapperPids.add(pid)) {
-        pid = parentByPid.get(pid);
-      }
-    }
+  private static List<ProcessEntry> selectParents(
+      List<ProcessEntry> children, List<ProcessEntry> members) {
     return members.stream()
-        .filter(
-            member ->
-                wrapperPids.contains(member.parentPid()) && !wrapperPids.contains(member.pid()))
-        .filter(member -> !containsPid(servers, member.pid()))
+        .filter(member -> children.stream().anyMatch(child -> child.parentPid() == member.pid()))
         .toList();
+  }
+
+  private static List<ProcessEntry> selectAncestors(
+      List<ProcessEntry> children, List<ProcessEntry> members) {
+    List<ProcessEntry> parents = selectParents(children, members);
+    return parents.isEmpty()
+        ? parents
+        : Stream.concat(selectAncestors(parents, members).stream(), parents.stream())
+            .distinct()
+            .toList();
   }
 
   boolean hasRelayingParent() {

@@ -8,7 +8,6 @@ import io.isoproof.agent.os.Signal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * Sends the signals of one stop. The server gets the stop signal once, and the whole timeout, while
@@ -24,7 +23,7 @@ final class StopSignals {
     SERVER_TIMED_OUT
   }
 
-  /** How long a wrapper may take to react to its server's exit, or to the stop signal. */
+  /** How long a wrapper may take to react to its server's exit. */
   private static final Duration WRAPPER_TIMEOUT = Duration.ofSeconds(5);
 
   /** The time that a wrapper has even if its server has used up the stop timeout. */
@@ -42,20 +41,14 @@ final class StopSignals {
   private final ProcessTree tree;
   private final Signal signal;
   private final NodeProcesses processes;
-  private final Supplier<List<ProcessEntry>> serverFinder;
   private final ExitCodeReader reader;
   private final Duration timeout;
   private long deadlineNanos;
 
   StopSignals(
-      Incarnation incarnation,
-      NodeProcesses processes,
-      Supplier<List<ProcessEntry>> serverFinder,
-      ExitCodeReader reader,
-      Duration timeout) {
+      Incarnation incarnation, NodeProcesses processes, ExitCodeReader reader, Duration timeout) {
     this.incarnation = incarnation;
     this.processes = processes;
-    this.serverFinder = serverFinder;
     this.reader = reader;
     this.timeout = timeout;
     tree = incarnation.tree();
@@ -83,17 +76,15 @@ final class StopSignals {
       tree.signalRoot(signal);
       return WrapperState.SIGNALLED_BEFORE_SERVER_EXIT;
     }
-    boolean areParentsIdle = suspendIdleParents();
+    boolean areParentsIdle = suspendIdleWrappers();
     boolean hasWorkLeft =
         hasHandler ? areParentsIdle && !hasIndependentSibling() : processes.hasRelayingParent();
     if (signalServers()) {
       return releaseWrapper(hasWorkLeft);
     }
-    if (hasHandler && probeSignalTranslation()) {
-      restartTimeout();
-      return WrapperState.SIGNALLED_BEFORE_SERVER_EXIT;
-    }
-    return WrapperState.SERVER_TIMED_OUT;
+    return hasHandler && probeSignalTranslation()
+        ? WrapperState.SIGNALLED_BEFORE_SERVER_EXIT
+        : WrapperState.SERVER_TIMED_OUT;
   }
 
   private void restartTimeout() {
@@ -113,16 +104,22 @@ final class StopSignals {
   }
 
   /**
-   * Returns whether all were idle. A busy parent is not suspended, because its server may need it,
-   * for example to relay output.
+   * Returns whether the servers' parents were idle. A wrapper that relays output or traces a member
+   * is not suspended, because the server needs it. Outer wrappers are suspended first, because a
+   * shell with job control takes its child's suspension for an exit.
    */
-  private boolean suspendIdleParents() throws IOException {
-    List<ProcessEntry> parents = processes.parents();
-    Polling.waitUntil(
-        IDLE_TIMEOUT, () -> parents.stream().allMatch(ProcessEntry::isWaitingForChild));
-    List<ProcessEntry> idle = parents.stream().filter(ProcessEntry::isWaitingForChild).toList();
-    suspendProcesses(idle);
-    return idle.size() == parents.size();
+  private boolean suspendIdleWrappers() throws IOException {
+    Polling.waitUntil(IDLE_TIMEOUT, () -> processes.wrappers().stream().allMatch(this::isIdle));
+    List<ProcessEntry> idle = processes.wrappers().stream().filter(this::isIdle).toList();
+    for (ProcessEntry wrapper : idle) {
+      suspendProcesses(List.of(wrapper));
+    }
+    return idle.containsAll(processes.parents());
+  }
+
+  private boolean isIdle(ProcessEntry wrapper) {
+    return wrapper.isWaitingForChild()
+        && processes.members().stream().noneMatch(wrapper::isTracerOf);
   }
 
   private boolean hasIndependentSibling() {
@@ -163,45 +160,39 @@ final class StopSignals {
     }
     tree.signalRoot(signal);
     tree.resume();
-    // A shell defers its trap while a server that it has restarted runs in the foreground.
-    ProcessTree.sendSignal(
-        signal,
-        serverFinder.get().stream()
-            .filter(server -> !NodeProcesses.containsPid(processes.members(), server.pid()))
-            .toList());
     return WrapperState.SIGNALLED_AFTER_SERVER_EXIT;
   }
 
   /**
-   * Signals the wrapper of servers that have exceeded the timeout, and returns whether it sends
-   * them another signal than the stop signal. They are suspended meanwhile, so that it stays
-   * pending.
+   * Signals the wrapper of servers that have exceeded the timeout, restarts the timeout, and
+   * returns whether it sends them another signal than the stop signal in that time. They are
+   * suspended until then, so that it stays pending.
    */
   private boolean probeSignalTranslation() throws IOException {
     List<ProcessEntry> servers = processes.wrappedServers();
     suspendProcesses(servers);
     tree.signalRoot(signal);
-    ProcessTree.sendSignal(Signal.CONT, processes.parents());
+    ProcessTree.sendSignal(Signal.CONT, processes.wrappers().reversed());
+    restartTimeout();
     Polling.waitUntil(
-        WRAPPER_TIMEOUT,
+        timeout,
         () ->
             !tree.isRootAlive()
                 || servers.stream().noneMatch(ProcessEntry::isAlive)
-                || !listPendingSignals().isEmpty());
-    List<Signal> pendingSignals = listPendingSignals();
-    if (pendingSignals.isEmpty() || pendingSignals.contains(signal)) {
+                || hasTranslatedSignal());
+    if (!hasTranslatedSignal()) {
       return false;
     }
     tree.resume();
     return true;
   }
 
-  private List<Signal> listPendingSignals() {
+  private boolean hasTranslatedSignal() {
     return SHUTDOWN_SIGNALS.stream()
-        .filter(
+        .filter(candidate -> candidate != signal)
+        .anyMatch(
             candidate ->
                 processes.wrappedServers().stream()
-                    .anyMatch(server -> server.isAlive() && server.hasPendingSignal(candidate)))
-        .toList();
+                    .anyMatch(server -> server.isAlive() && server.hasPendingSignal(candidate)));
   }
 }

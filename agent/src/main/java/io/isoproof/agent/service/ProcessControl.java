@@ -76,6 +76,15 @@ public interface ProcessControl {
   /** Returns whether the process exits within {@code timeout}. */
   boolean awaitExit(Duration timeout) throws IOException;
 
+  /**
+   * Waits up to {@code timeout} for the exit of the server of the last {@link #markReady}, and
+   * returns its code if that is known and abnormal. The code is lost once its wrapper has reaped
+   * it.
+   */
+  default OptionalInt awaitAbnormalServerCode(Duration timeout) throws IOException {
+    return OptionalInt.empty();
+  }
+
   /** Returns whether this agent incarnation started the process, and so holds its pipes. */
   boolean hasPipes();
 

@@ -253,14 +253,20 @@ final class SupervisedProcess {
     if (!getRecord().stopPending()) {
       return;
     }
+    long startMillis = clockMillis.getAsLong();
+    OptionalInt serverCode = OptionalInt.empty();
     if (control.isAlive()) {
-      control.resumeProcess(); // The stop may have suspended a wrapper.
+      // The stop may have suspended a wrapper, which reaps the server when it resumes.
+      serverCode = control.awaitAbnormalServerCode(timeout);
+      control.resumeProcess();
     }
-    boolean exited = control.awaitExit(timeout);
+    boolean exited = control.awaitExit(timeout.minusMillis(clockMillis.getAsLong() - startMillis));
     StopResult result = control.stopProcess(Role.NODE, timeout, () -> {});
     recordStopResult(
         new StopResult(
-            result.timedOut(), result.abnormalExitCode(), result.unobserved() || !exited),
+            result.timedOut(),
+            serverCode.isPresent() ? serverCode : result.abnormalExitCode(),
+            result.unobserved() || !exited),
         timeout);
   }
 

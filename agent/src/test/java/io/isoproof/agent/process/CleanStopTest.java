@@ -12,6 +12,8 @@ import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl.StopResult;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,8 +32,6 @@ class CleanStopTest {
   private static final int FAILED_STOP_EXIT_CODE = 101;
   private static final StopResult CLEAN_STOP = new StopResult(false, OptionalInt.empty());
   private static final StopResult TIMED_OUT_STOP = new StopResult(true, OptionalInt.empty());
-  private static final StopResult UNOBSERVED_STOP =
-      new StopResult(false, OptionalInt.empty(), true);
 
   private static final String TRANSLATING_WRAPPER =
       "trap 'kill -USR1 $!; wait $!; exit $?' TERM; SERVER & wait";
@@ -42,12 +42,12 @@ class CleanStopTest {
   /** Runs its arguments, and reaps their orphans at once, which a container's init may not do. */
   private static final String REAPER_SCRIPT =
       """
-      import contextlib, ctypes, os, sys
+      import contextlib, ctypes, os, signal, sys
       ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)  # PR_SET_CHILD_SUBREAPER
       os.posix_spawnp(sys.argv[1], sys.argv[1:], os.environ)
+      signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # Leaves no zombies.
       with contextlib.suppress(ChildProcessError):
-          while True:
-              os.wait()
+          os.wait()
       """;
 
   @TempDir Path directory;
@@ -92,18 +92,27 @@ class CleanStopTest {
       if (killsWatcher) {
         ProcessTree.killProcesses(ProcessEntry.find(watcher.process().pid()).stream().toList());
       }
-      var incarnation =
-          new Incarnation(tree, Signal.TERM, false, directory.toString(), watcher, null);
+      var incarnation = new Incarnation(tree, Signal.TERM, false, directory.toString(), watcher);
       return new CleanStop(
               "n1",
               incarnation,
               List.of(),
               null,
-              () -> isServerListening ? List.of(server) : List.of(),
+              () -> findServers(server),
               directory.resolve("log"))
           .stopProcess(Role.NODE, timeout, keepsPidfds ? () -> {} : reader::close, reader);
     } finally {
       tree.kill();
+    }
+  }
+
+  /** A later server counts as listening once the symbolic link "restarted" names its ID. */
+  private List<ProcessEntry> findServers(ProcessEntry firstServer) {
+    try {
+      String pid = Files.readSymbolicLink(directory.resolve("restarted")).toString();
+      return ProcessEntry.find(Long.parseLong(pid)).stream().toList();
+    } catch (IOException _) {
+      return isServerListening ? List.of(firstServer) : List.of();
     }
   }
 
@@ -123,7 +132,7 @@ class CleanStopTest {
   @Test
   void failedStopIsNotCleanWithoutAnExitWatcherOrPidfds() throws Exception {
     keepsPidfds = false;
-    assertThat(stopFailingServer(true)).isEqualTo(UNOBSERVED_STOP);
+    assertThat(stopFailingServer(true)).isEqualTo(new StopResult(false, OptionalInt.empty(), true));
   }
 
   @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
@@ -157,6 +166,7 @@ class CleanStopTest {
         "SERVER; exit 0",
         "SERVER | cat",
         "trap : EXIT; SERVER",
+        "set -m; (SERVER; exit $?); exit $?",
         "trap 'kill $!' TERM; SERVER & wait $!; wait $!",
         "trap 'kill -KILL $!; exit 0' TERM; SERVER & wait",
         "trap 'kill $!; wait $!; exit 0' TERM; SERVER & while kill -0 $!; do sleep 0.2; done");
@@ -245,6 +255,21 @@ class CleanStopTest {
   }
 
   @Test
+  void wrapperThatForwardsTheSignalBeforeItTranslatesItStopsCleanly() throws Exception {
+    String wrapper = "trap 'kill $!; sleep 0.3; kill -USR1 $!; wait $!' TERM; SERVER & wait $!";
+    assertThat(stopWrapper(wrapper, "trap : TERM; trap 'exit 0' USR1", Duration.ofSeconds(4)))
+        .isEqualTo(CLEAN_STOP);
+  }
+
+  @EnabledIfSystemProperty(named = "isoproof.extendedTests", matches = "true")
+  @Test
+  void wrapperThatTranslatesTheSignalLateStopsCleanly() throws Exception {
+    String wrapper = "trap 'sleep 5.5; kill -USR1 $!; wait $!' TERM; SERVER & wait $!";
+    assertThat(stopWrapper(wrapper, "trap : TERM; trap 'exit 0' USR1", Duration.ofSeconds(9)))
+        .isEqualTo(CLEAN_STOP);
+  }
+
+  @Test
   void wrapperOfAServerThatIgnoresTheSignalGetsItAtOnce() throws Exception {
     String traps = "trap '' TERM; trap 'exit 0' USR1";
     assertThat(stopWrapper(TRANSLATING_WRAPPER, traps, Duration.ofMinutes(10)))
@@ -292,6 +317,54 @@ class CleanStopTest {
     List<String> command = List.of("python3", "-c", wrapper, script, output.toString());
     assertThat(stopServer(command, false, Duration.ofSeconds(20))).isEqualTo(CLEAN_STOP);
     assertThat(output).hasContent("stopped");
+  }
+
+  @Test
+  void restartLoopThatRelaysOutputStopsCleanlyWithoutPidfds() throws Exception {
+    keepsPidfds = false;
+    String wrapper =
+        """
+        import subprocess, sys, time
+        while True:
+            subprocess.run(["bash", "-c", sys.argv[1]], stderr=subprocess.PIPE)
+            time.sleep(600)
+        """;
+    String script = "trap 'exit 0' TERM; echo $$; while :; do sleep 0.1; done";
+    assertThat(stopServer(List.of("python3", "-c", wrapper, script), false, Duration.ofSeconds(6)))
+        .isEqualTo(CLEAN_STOP);
+  }
+
+  @Test
+  void restartedServerThatListensLateGetsTheStopSignal() throws Exception {
+    // The second server listens only after its wrapper has received the deferred signal.
+    String wrapper =
+        """
+        cd %s; trap 'exit 0' TERM; SERVER
+        bash -c 'trap "touch saved; exit 0" TERM; sleep 6; ln -s $$ restarted; while :; do sleep 0.1; done'
+        """
+            .formatted(directory);
+    assertThat(stopWrapper(wrapper)).isEqualTo(CLEAN_STOP);
+    assertThat(directory.resolve("saved")).exists();
+  }
+
+  @Test
+  void serverUnderATracerStopsCleanly() throws Exception {
+    String tracer =
+        """
+        import ctypes, os, signal, sys
+        ptrace = ctypes.CDLL(None).ptrace
+        pid = os.fork()
+        if pid == 0:
+            ptrace(0, 0, None, None)  # PTRACE_TRACEME
+            os.execvp("bash", ["bash", "-c", sys.argv[1]])
+        while os.WIFSTOPPED(status := os.waitpid(pid, 0)[1]):
+            number = 0 if os.WSTOPSIG(status) == signal.SIGTRAP else os.WSTOPSIG(status)
+            ptrace(7, pid, None, ctypes.c_void_p(number))  # PTRACE_CONT
+        sys.exit(os.WEXITSTATUS(status))
+        """;
+    String script = "trap 'exit 0' TERM; echo $$; while :; do sleep 0.1; done";
+    assertThat(stopServer(List.of("python3", "-c", tracer, script), false, Duration.ofSeconds(20)))
+        .isEqualTo(CLEAN_STOP);
   }
 
   @Test
@@ -361,9 +434,10 @@ class CleanStopTest {
         .isNotEqualTo(CLEAN_STOP);
   }
 
-  @Test
-  void trapThatFailsToStopAnExitedDaemonStopsCleanly() throws Exception {
-    assumeExitCodesInPidfds();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void trapThatFailsToStopAnExitedDaemonStopsCleanly(boolean usesPidfds) throws Exception {
+    keepsPidfds = usesPidfds;
     assertThat(stopDaemon(0)).isEqualTo(CLEAN_STOP);
   }
 
@@ -375,11 +449,12 @@ class CleanStopTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "before Linux 6.15, the exit code of a daemon is lost",
+      withExceptions = AssertionError.class)
   void trapReportsTheFailureOfItsDaemonWithoutPidfds() throws Exception {
     keepsPidfds = false;
-    // A daemon's code is known if the stop reads it before the daemon is reaped.
-    assertThat(stopDaemon(FAILED_STOP_EXIT_CODE))
-        .isIn(UNOBSERVED_STOP, new StopResult(false, OptionalInt.of(1)));
+    assertThat(stopDaemon(FAILED_STOP_EXIT_CODE)).isNotEqualTo(CLEAN_STOP);
   }
 
   /** The daemon exits with {@code exitCode} on SIGTERM, and its wrapper with 1. */

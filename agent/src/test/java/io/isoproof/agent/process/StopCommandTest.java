@@ -23,7 +23,7 @@ class StopCommandTest {
     Process service = new ProcessBuilder("sleep", "600").start();
     try {
       ProcessTree tree = ProcessTree.identify(service.pid(), UUID.randomUUID().toString());
-      var incarnation = new Incarnation(tree, Signal.TERM, true, directory.toString(), null, null);
+      var incarnation = new Incarnation(tree, Signal.TERM, true, directory.toString(), null);
       List<String> stopCommand = List.of("sh", "-c", "touch stopped; kill " + service.pid());
       List<Boolean> hasCommandRun = new ArrayList<>();
 

@@ -329,4 +329,39 @@ class NodeJournalTest {
           .containsExactly(tuple(Kind.STOP_FAILED, 101));
     }
   }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void restartedAgentJudgesTheServerUnderASuspendedWrapper(
+      Environment environment, @TempDir Path directory) throws Exception {
+    assertThat(listExitsOfInterruptedRestart(environment, directory, 101))
+        .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
+        .containsExactly(tuple(Kind.STOP_FAILED, 101));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void restartedAgentCompletesACleanStopUnderASuspendedWrapper(
+      Environment environment, @TempDir Path directory) throws Exception {
+    assertThat(listExitsOfInterruptedRestart(environment, directory, 0)).isEmpty();
+  }
+
+  private static List<ProcessEvent> listExitsOfInterruptedRestart(
+      Environment environment, Path directory, int exitCode) throws Exception {
+    try (AgentFixture agent = startWithWrapper(environment, directory, "SERVER; exit 0")) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      agent.markReady("n1");
+      ProcessEntry server = findServer(agent);
+      agent.queryNode("n1", "shutdown-code-after-file " + exitCode);
+      agent.sendWithoutWaiting(
+          new AgentRequest.ApplyFault(1, new Fault.Restart(N1), AgentFixture.LONG_LEASE));
+      waitUntil(
+          "the stop has begun", () -> Files.exists(agent.resolveRunFile("nodes/n1/stopping")));
+      agent.killAgent();
+      Files.createFile(agent.resolveRunFile("nodes/n1/finish"));
+      waitUntil("the server has exited", () -> !server.isAlive());
+      restartAgent(agent);
+      return agent.listExits("n1");
+    }
+  }
 }

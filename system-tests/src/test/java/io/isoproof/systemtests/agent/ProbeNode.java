@@ -2,6 +2,7 @@ package io.isoproof.systemtests.agent;
 
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
@@ -13,6 +14,7 @@ import java.net.Socket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A node that reports what it observes. It knows nothing of the agent, and like PostgreSQL it forks
@@ -38,6 +40,15 @@ public final class ProbeNode {
         Thread.startVirtualThread(() -> serveCommand(socket));
       }
     }
+  }
+
+  /** Creates the directory "stopping", and exits once the file "finish" exists. */
+  private static void haltAfterFile(int exitCode) {
+    new File("stopping").mkdir();
+    while (!new File("finish").exists()) {
+      LockSupport.parkNanos(10_000_000);
+    }
+    Runtime.getRuntime().halt(exitCode);
   }
 
   private static void receiveDatagrams() {
@@ -77,6 +88,11 @@ public final class ProbeNode {
       case "shutdown-code" -> {
         int exitCode = Integer.parseInt(words[1]);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(exitCode)));
+        return 0;
+      }
+      case "shutdown-code-after-file" -> {
+        int exitCode = Integer.parseInt(words[1]);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> haltAfterFile(exitCode)));
         return 0;
       }
       case "bind-udp" -> {

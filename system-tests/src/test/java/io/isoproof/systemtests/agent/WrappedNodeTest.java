@@ -4,12 +4,10 @@ import static io.isoproof.systemtests.agent.AgentFixture.RUN_ID;
 import static io.isoproof.systemtests.agent.AgentFixture.startWithWrapper;
 import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.ExitCodeReader;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.protocol.AgentRequest;
@@ -92,7 +90,6 @@ class WrappedNodeTest {
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void faultsReachAServerThatBecameADaemon(Environment environment, @TempDir Path directory)
       throws Exception {
-    assumeTrue(ExitCodeReader.isSupportedByKernel(), "a daemon's exit code needs Linux 6.15");
     verifyFaultsReachServer(environment, directory, "setsid --fork SERVER; exec sleep 600");
   }
 
