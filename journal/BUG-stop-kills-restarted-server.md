@@ -6,8 +6,8 @@
 
 **Cause.** The loop started a second server while the wrapper had time to exit on its own. The one search for such a server came before it listened. It then served clients until the timeout, and got SIGKILL.
 
-**Fix.** `CleanStop` searches until the wrapper has exited. Each new server gets the stop signal and a timeout of its own.
+**Fix.** `CleanStop` searches until the wrapper has exited. Each new server gets the stop signal and a timeout of its own. So does a server that was still starting under a deferred trap, which had only the last tenth of the timeout.
 
-**Test.** `CleanStopTest.restartedServerThatListensLateGetsTheStopSignal`.
+**Test.** `CleanStopTest.restartedServerThatListensLateGetsTheStopSignal` and `serverThatListensOnlyDuringTheStopGetsTheWholeTimeout`.
 
 **Cost.** Such a stop can take longer than the timeout. The second server's code counts only if the wrapper passes it on.

@@ -106,7 +106,7 @@ record CleanStop(
       Role role, NodeProcesses processes, Duration timeout, long deadlineNanos) throws IOException {
     List<ProcessEntry> children = List.of();
     if (role == Role.NODE && stopCommand.isEmpty()) {
-      if (!stopRestartedServers(
+      if (!stopNewServers(
           processes, timeout, deadlineNanos - (deadlineNanos - System.nanoTime()) / 10)) {
         return false;
       }
@@ -114,7 +114,7 @@ record CleanStop(
         // A shell defers its trap during a foreground command, such as tail -f.
         children = processes.members().stream().filter(m -> !processes.root().contains(m)).toList();
         ProcessTree.sendSignal(Signal.TERM, children);
-        if (!stopRestartedServers(processes, timeout, deadlineNanos)) {
+        if (!stopNewServers(processes, timeout, deadlineNanos)) {
           return false;
         }
       }
@@ -138,12 +138,15 @@ record CleanStop(
    * Signals each new server once it listens, until the root exits or {@code deadlineNanos}. A shell
    * defers its trap while such a server runs. Returns whether each exited within {@code timeout}.
    */
-  private boolean stopRestartedServers(
-      NodeProcesses processes, Duration timeout, long deadlineNanos) throws IOException {
+  private boolean stopNewServers(NodeProcesses processes, Duration timeout, long deadlineNanos)
+      throws IOException {
+    // Any member of a node that did not listen yet may become its server.
+    List<ProcessEntry> excluded =
+        processes.servers().isEmpty() ? processes.root() : processes.members();
     do {
       List<ProcessEntry> servers =
           NodeProcesses.selectTopmostProcesses(serverFinder.get()).stream()
-              .filter(server -> !NodeProcesses.containsPid(processes.members(), server.pid()))
+              .filter(server -> !NodeProcesses.containsPid(excluded, server.pid()))
               .toList();
       ProcessTree.sendSignal(incarnation.stopSignal(), servers);
       if (!ProcessEntry.awaitExits(servers, System.nanoTime() + timeout.toNanos())) {

@@ -200,6 +200,17 @@ class CleanStopTest {
   }
 
   @Test
+  void serverThatListensOnlyDuringTheStopGetsTheWholeTimeout() throws Exception {
+    isServerListening = false;
+    String script =
+        "trap 'sleep 1; exit 0' TERM; echo $$; sleep 1; ln -s $$ $0; while :; do sleep 0.1; done";
+    String wrapper = "trap : TERM; bash -c \"$0\" $1; exit $?";
+    List<String> command =
+        List.of("bash", "-c", wrapper, script, directory.resolve("restarted").toString());
+    assertThat(stopServer(command, false, Duration.ofSeconds(8))).isEqualTo(CLEAN_STOP);
+  }
+
+  @Test
   void wrapperThatPollsItsServerStopsCleanly() throws Exception {
     assertThat(
             stopWrapper(
