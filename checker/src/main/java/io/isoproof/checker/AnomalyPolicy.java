@@ -50,6 +50,10 @@ record AnomalyPolicy(
     return types;
   }
 
+  static boolean hasRealtimeType(Set<AnomalyType> types) {
+    return types.stream().anyMatch(type -> type.getOrderScope() == OrderScope.REALTIME);
+  }
+
   private static Set<AnomalyType> listForbiddenTypes(
       List<ConsistencyModel> models, CheckOptions options) {
     Set<AnomalyType> types = EnumSet.of(AnomalyType.LOST_WRITE);

@@ -19,7 +19,6 @@ import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.proof.AnomalyType;
-import io.isoproof.proof.OrderScope;
 import io.isoproof.proof.Proof;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,12 +167,12 @@ final class CheckPipeline implements AutoCloseable {
 
   /** Searches each supplementary timeline, while real-time order can still change a verdict. */
   private void addSupplementaryProofs(List<Proof> proofs) {
-    if (!hasRealtimeType(policy.selectDecisiveCycleTypes(proofs))) {
+    if (!AnomalyPolicy.hasRealtimeType(policy.selectDecisiveCycleTypes(proofs))) {
       return;
     }
     for (SupplementaryTimeline supplement : history.listSupplementaryTimelines()) {
       Set<AnomalyType> types = policy.selectDecisiveCycleTypes(proofs);
-      if (!hasRealtimeType(types)) {
+      if (!AnomalyPolicy.hasRealtimeType(types)) {
         return;
       }
       inference.visitTimeline(
@@ -187,10 +186,6 @@ final class CheckPipeline implements AutoCloseable {
                 createCollector(cycleSearch, timeline, supplement).collectCycles(types::contains));
           });
     }
-  }
-
-  private static boolean hasRealtimeType(Set<AnomalyType> types) {
-    return types.stream().anyMatch(type -> type.getOrderScope() == OrderScope.REALTIME);
   }
 
   /** Returns why a garbage read has no proof. */

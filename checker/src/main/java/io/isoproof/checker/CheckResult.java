@@ -75,6 +75,13 @@ public record CheckResult(
     return withVerdicts(verdict, reason, verdicts);
   }
 
+  /** Returns whether any verdict depends on real-time order. */
+  public boolean usesRealtimeOrder() {
+    return AnomalyPolicy.hasRealtimeType(extraTypes)
+        || modelVerdicts.keySet().stream()
+            .anyMatch(model -> AnomalyPolicy.hasRealtimeType(model.getForbiddenAnomalies()));
+  }
+
   public CheckResult withReason(String newReason) {
     return withVerdicts(verdict, newReason, modelVerdicts);
   }

@@ -41,7 +41,7 @@ public record CheckReport(
         historyPath,
         CheckOutcome.decideOutcome(result, runLog),
         runLog,
-        SkewBound.summarizeMeasurements(history).orElse(null),
+        SkewBound.summarizeMeasurements(history, result).orElse(null),
         Set.of());
   }
 
