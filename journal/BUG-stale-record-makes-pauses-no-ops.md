@@ -12,4 +12,6 @@
 
 **A server in no record.** If a copy-on-write file system was full from a node's restart until its agent died, the new server outlived the run. A restarted agent now finds such a node by the command line of its exit watcher, kills it, and journals the stop: `AgentRecoveryTest.restartedAgentKillsAServerThatIsInNoRecord` and `AgentServiceTest.nodeThatIsRestartedWithoutARecordDoesNotOutliveTheRun`.
 
-**A service in no record.** A service has no exit watcher. Its marker is now derived from the last stored record, so a restarted agent finds and kills its processes without any write having succeeded. A service manager's processes have no marker. If the record has such a node as down and its port is in use at the run's end, the stop command runs; if the run goes on, the next start adopts the service. One that does not listen yet at that moment is still missed. The cost is one scan of all processes for each service when an agent restarts. Tests: `AgentRecoveryTest.serviceThatIsInNoRecordDoesNotOutliveTheRun` and `cleanupStopsAManagedServiceThatIsInNoRecord`.
+**A service in no record.** A service has no exit watcher. Its marker is now derived from the last stored record, so a restarted agent finds and kills its processes without any write having succeeded. The cost is one scan of all processes for each service when an agent restarts. Test: `AgentRecoveryTest.serviceThatIsInNoRecordDoesNotOutliveTheRun`.
+
+**Still open.** A service manager's processes have no marker. If the run goes on, the next start adopts such a service; otherwise it outlives the run. Running the stop command whenever the node's port was in use [stopped other runs' services](BUG-heal-stops-nodes-of-another-run.md), and was removed. `cleanupStopsAManagedServiceThatIsInNoRecord` is expected to fail.

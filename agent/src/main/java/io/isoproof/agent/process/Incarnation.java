@@ -36,6 +36,11 @@ record Incarnation(
     return exitCode == 0 || exitCode == stopSignal.getExitCode();
   }
 
+  Incarnation withWorkingDirectory(String directory) {
+    return new Incarnation(
+        tree, stopSignal, service, directory, exitWatcher, serverSockets, servers);
+  }
+
   Incarnation withServerSockets(ListeningSockets sockets) {
     List<ProcessEntry> owners =
         NodeProcesses.selectTopmostProcesses(sockets.selectOwners(tree.findMembers()));

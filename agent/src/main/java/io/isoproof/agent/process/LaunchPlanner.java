@@ -83,6 +83,11 @@ final class LaunchPlanner {
     return run.findNode(name);
   }
 
+  /** Identifies a node among those of all runs and agents, wherever its directory is. */
+  String formatNodeId(String name) {
+    return String.join("/", run.runId(), configuration.name(), name);
+  }
+
   NodeDirectory resolveNodeDirectory(String name) {
     return new NodeDirectory(runDirectory.resolveNode(name), run.runId());
   }

@@ -73,9 +73,6 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   private volatile boolean startAborted;
   private volatile List<String> stopCommand = List.of();
 
-  /** Whether an earlier agent may have had a service manager start the node, without a record. */
-  private volatile boolean mayHaveUnrecordedStart;
-
   /** The log's length at the launch, so that an earlier incarnation's output excuses no exit. */
   private volatile long launchOffset;
 
@@ -97,12 +94,12 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
     this.lineConsumer = lineConsumer;
     serverLocator = planner.findNode(name).map(node -> new ServerLocator(node.port())).orElse(null);
     if (Files.exists(recordFile)) {
-      latestIncarnation = DurableFiles.readJson(recordFile, StoredIncarnation.class).incarnation();
-      mayHaveUnrecordedStart =
-          getIncarnation().service()
-              && !getTree().predatesBoot()
-              && DurableFiles.readJson(recordFile, ProcessRecord.class).state()
-                  == ProcessStatus.State.DOWN;
+      Incarnation stored = DurableFiles.readJson(recordFile, StoredIncarnation.class).incarnation();
+      // After a rename of the run's directory, the stored path may belong to another run.
+      latestIncarnation =
+          stored.service()
+              ? stored.withWorkingDirectory(planner.resolveNodeDirectory(name).path().toString())
+              : stored;
     }
   }
 
@@ -127,7 +124,6 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
     Consumer<Incarnation> incarnationStore =
         incarnation -> {
           latestIncarnation = incarnation;
-          mayHaveUnrecordedStart = false;
           onCreated.run();
           LOGGER.info("Started {} as process {}", name, incarnation.tree().pid());
         };
@@ -172,7 +168,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
       ProcessTree tree =
           new ServiceStart(name, command, plan.workingDirectory())
               .startService(
-                  new UnrecordedService(recordFile).computeMarker(),
+                  new UnrecordedService(recordFile, planner.formatNodeId(name)).computeMarker(),
                   logFile,
                   this::storeStartProcess);
       stopCommand = command.stopCommand();
@@ -433,25 +429,9 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   @Override
   public StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested)
       throws IOException {
-    if (mayHaveUnrecordedStart && !isAlive()) {
-      stopUnrecordedService(timeout);
-    }
     return new CleanStop(
             name, getIncarnation(), resolveStopCommand(), child, this::findServers, logFile)
         .stopProcess(role, timeout, onExitRequested);
-  }
-
-  /** A service manager's processes have no marker, so only the node's port shows them. */
-  private void stopUnrecordedService(Duration timeout) {
-    if (planner.findNode(name).filter(NodePlanner::isPortInUse).isPresent()
-        && !resolveStopCommand().isEmpty()) {
-      try {
-        Commands.runWithLog(
-            stopCommand, Path.of(getIncarnation().workingDirectory()), logFile, timeout);
-      } catch (IOException e) {
-        LOGGER.warn("Cannot stop the service {}, which is in no record: {}", name, e.getMessage());
-      }
-    }
   }
 
   @Override

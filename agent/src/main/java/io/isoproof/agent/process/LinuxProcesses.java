@@ -92,13 +92,22 @@ public final class LinuxProcesses {
             .map(stored -> stored.incarnation().tree().marker())
             .toList();
     for (var watched : ExitWatcher.findWatchedTrees(codeDirectory).entrySet()) {
-      if (!recordedMarkers.contains(watched.getValue().marker())) {
+      if (!recordedMarkers.contains(watched.getValue().marker())
+          && isNodeDirectory(watched.getKey())) {
         LOGGER.warn("Killing the node in {}, which is in no record", watched.getKey());
         watched.getValue().kill();
         names.add(String.valueOf(watched.getKey().getFileName()));
       }
     }
     return names;
+  }
+
+  /** A watcher's arguments keep a renamed run's former path, but its working directory moves. */
+  private boolean isNodeDirectory(Path directory) throws IOException {
+    Path expected = runDirectory.resolveNode(String.valueOf(directory.getFileName()));
+    return Files.exists(directory)
+        && Files.exists(expected)
+        && Files.isSameFile(directory, expected);
   }
 
   private Set<String> killUnrecordedServices() throws IOException {
@@ -108,7 +117,8 @@ public final class LinuxProcesses {
         DurableFiles.listDirectory(runDirectory.root().resolve(RunDirectory.NODES))) {
       String name = String.valueOf(directory.getFileName());
       if (!interruptedStarts.contains(name)
-          && new UnrecordedService(resolveRecordFile(name)).killProcesses()) {
+          && new UnrecordedService(resolveRecordFile(name), planner.formatNodeId(name))
+              .killProcesses()) {
         LOGGER.warn("Killed the service {}, which is in no record", name);
         names.add(name);
       }

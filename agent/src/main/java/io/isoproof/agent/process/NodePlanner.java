@@ -110,7 +110,7 @@ final class NodePlanner {
   }
 
   /** A listener on the same port of another address is no obstacle, which only bind(2) tells. */
-  static boolean isPortInUse(Node node) {
+  private static boolean isPortInUse(Node node) {
     if (ListeningSockets.findTcpSockets(ProcessHandle.current().pid(), port -> port == node.port())
         .linkTargets()
         .isEmpty()) {

@@ -13,11 +13,12 @@ import java.util.UUID;
 /**
  * The incarnation of a service that follows the one in {@code recordFile}. Its marker is derived
  * from that file, so a later agent finds it even if the disk has accepted no write since its start.
+ *
+ * @param nodeId the seed of the first marker, which no other run may share
  */
-record UnrecordedService(Path recordFile) {
+record UnrecordedService(Path recordFile, String nodeId) {
   String computeMarker() throws IOException {
-    String seed =
-        Files.exists(recordFile) ? readIncarnation().tree().marker() : recordFile.toString();
+    String seed = Files.exists(recordFile) ? readIncarnation().tree().marker() : nodeId;
     return UUID.nameUUIDFromBytes(seed.getBytes(UTF_8)).toString();
   }
 

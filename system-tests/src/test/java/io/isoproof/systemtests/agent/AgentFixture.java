@@ -52,7 +52,9 @@ import java.util.stream.Stream;
 
 /** A real agent process, with the test thread as its coordinator. */
 final class AgentFixture implements ConnectionHandler, AutoCloseable {
-  static final String RUN_ID = "run1";
+  /** Unique among concurrent tests, because the markers of services are derived from it. */
+  static final String RUN_ID = "run1_" + ProcessHandle.current().pid();
+
   static final Duration TIMEOUT = Duration.ofSeconds(60);
   static final Duration LONG_LEASE = Duration.ofHours(30);
 

@@ -14,20 +14,24 @@ import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
+import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.systemtests.ExtendedTest;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(EnvironmentExtension.class)
 class AgentRecoveryTest {
@@ -286,18 +290,93 @@ class AgentRecoveryTest {
     verifyUnrecordedServerIsKilled(environment, directory, "service");
   }
 
-  @ParameterizedTest
-  @EnumSource(names = "FLEET")
-  void cleanupStopsAManagedServiceThatIsInNoRecord(Environment environment, @TempDir Path directory)
+  @ExtendedTest
+  @Test
+  @ExpectedToFail(
+      value = "Nothing shows which run a service manager's process belongs to",
+      withExceptions = AssertionError.class)
+  void cleanupStopsAManagedServiceThatIsInNoRecord(@TempDir Path directory) throws Exception {
+    // ExpectedToFail does not apply to a parameterized test.
+    EnvironmentExtension.runMethod(
+        getClass(), "verifyUnrecordedManagedServiceIsStopped", Environment.FLEET, directory);
+  }
+
+  void verifyUnrecordedManagedServiceIsStopped(Environment environment, Path directory)
       throws Exception {
     try (var agent = new AgentFixture(environment, directory, Map.of())) {
       List<ProcessEntry> tree = restartWithoutRecord(agent, "managed-service");
       try {
         AgentCleanup.cleanUp(agent.getAgentDirectory(), Map.of());
 
-        waitUntil("the service has stopped", () -> !tree.getFirst().isAlive());
+        assertThat(tree.getFirst().isAlive()).as("the service is running").isFalse();
       } finally {
         ProcessTree.killProcesses(tree);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void cleanupRunsNoStopCommandForAnotherListenerOnTheNodesPort(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.startRun(RUN_ID, 1, Map.of("style", "service"));
+      agent.applyFault(1, new Fault.Crash(List.of("n1")));
+      agent.killAgent();
+      Process otherService = new ProcessBuilder("sleep", "600").start();
+      try (var _ = new ServerSocket(agent.getNode("n1").port())) {
+        // Like systemctl stop, the stop command now addresses a service that the run did not start.
+        Files.writeString(agent.resolveRunFile("nodes/n1/pid"), Long.toString(otherService.pid()));
+
+        AgentCleanup.cleanUp(agent.getAgentDirectory(), Map.of());
+      } finally {
+        otherService.destroyForcibly();
+      }
+      assertThat(otherService.waitFor()).isEqualTo(Signal.KILL.getExitCode());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void cleanupOfARenamedRunStopsOnlyItsOwnService(Environment environment, @TempDir Path parent)
+      throws Exception {
+    verifyCleanupWithReusedPath(environment, parent, "service", true);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void cleanupStopsNoNodeOfTheRunThatHadItsPath(Environment environment, @TempDir Path parent)
+      throws Exception {
+    verifyCleanupWithReusedPath(environment, parent, "foreground", false);
+  }
+
+  /** Renames a dead run's directory, starts a second run at its path, and cleans up one of them. */
+  private static void verifyCleanupWithReusedPath(
+      Environment environment, Path parent, String style, boolean cleansUpFirstRun)
+      throws Exception {
+    Path directory = Files.createDirectory(parent.resolve("run"));
+    try (var first = new AgentFixture(environment, directory, Map.of())) {
+      first.startRun(RUN_ID, 1, Map.of("style", style));
+      List<ProcessEntry> firstTree = first.listTree("n1");
+      first.killAgent();
+      Path renamedDirectory =
+          Files.move(directory, parent.resolve("renamed"))
+              .resolve(directory.relativize(first.getAgentDirectory()));
+      // The two runs share this test's network namespace, and their nodes have the same address.
+      Commands.runCommand(
+          List.of(Commands.requireProgram("ip", "iproute2"), "link", "delete", "veth0"));
+      try (var second = new AgentFixture(environment, Files.createDirectory(directory), Map.of())) {
+        second.startRun(RUN_ID + "_2", 1, Map.of("style", style));
+        List<ProcessEntry> secondTree = second.listTree("n1");
+        second.killAgent();
+
+        AgentCleanup.cleanUp(
+            cleansUpFirstRun ? renamedDirectory : second.getAgentDirectory(), Map.of());
+
+        assertThat(cleansUpFirstRun ? secondTree : firstTree).allMatch(ProcessEntry::isAlive);
+        assertThat(cleansUpFirstRun ? firstTree : secondTree).noneMatch(ProcessEntry::isAlive);
+      } finally {
+        ProcessTree.killProcesses(firstTree);
       }
     }
   }

@@ -30,7 +30,7 @@ public final class EnvironmentExtension implements InvocationInterceptor {
         (Path) call.getArguments().getLast());
   }
 
-  private static void runMethod(
+  static void runMethod(
       Class<?> testClass, String methodName, Environment environment, Path directory)
       throws Exception {
     List<String> command =
