@@ -11,6 +11,7 @@ import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.service.AgentHost;
 import io.isoproof.agent.service.AgentService;
+import io.isoproof.api.Plugins;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -37,7 +38,7 @@ public final class AgentCleanup {
    * @param localOptions a local run's options of scope LOCAL, which may stop its services. A fleet
    *     agent's are read from its configuration file
    * @throws IOException if an agent that serves a run in {@code directory} is running, and does not
-   *     hang
+   *     hang, or if the plugin of a run cannot be loaded
    */
   public static List<FaultStatus> cleanUp(Path directory, Map<String, String> localOptions)
       throws IOException {
@@ -62,6 +63,7 @@ public final class AgentCleanup {
 
   private static List<FaultStatus> cleanUpRun(SavedRun saved, Map<String, String> localOptions)
       throws IOException {
+    requirePlugin(saved);
     UndoLog log = new FileUndoLog(saved.resolveStateDirectory());
     int previousEntryCount = log.readEntries().size();
     Map<Long, FaultStatus> statuses = new TreeMap<>();
@@ -75,6 +77,19 @@ public final class AgentCleanup {
       }
     }
     return List.copyOf(statuses.values());
+  }
+
+  private static void requirePlugin(SavedRun saved) throws IOException {
+    try {
+      Plugins.loadPlugin(
+          saved.run().pluginName(),
+          saved.configuration().pluginJars().stream().map(Path::of).toList());
+    } catch (IllegalArgumentException e) {
+      throw new IOException(
+          "cannot clean up run %s without its plugin: %s"
+              .formatted(saved.run().runId(), e.getMessage()),
+          e);
+    }
   }
 
   /** Returns whether the local run in {@code runDirectory} may still have processes or faults. */

@@ -5,15 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.LocalAgent;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.api.Plugins;
 import io.isoproof.coordinator.cell.RootCoordinator;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.launch.FleetMaintenance;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.TestFileParser;
-import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
-import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +20,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -81,10 +79,13 @@ final class HealCommand implements Callable<Integer> {
   private int healRun(RunFiles files) throws IOException, InterruptedException {
     files.requireInactive();
     RunManifest manifest = files.readManifest();
+    boolean finishesRun = !cleanUpOnly && manifest.placement() != null && files.needsHeal();
+    if (finishesRun && manifest.listCells().isEmpty()) {
+      requirePlugin(manifest);
+    }
     if (!manifest.usesFleet()) {
       LocalAgent.killOrphanedAgent(files.directory());
     }
-    boolean finishesRun = !cleanUpOnly && manifest.placement() != null && files.needsHeal();
     Map<String, String> localOptions = restoreLocalOptions(manifest, finishesRun);
     warnOfIgnoredOverrides();
     if (finishesRun) {
@@ -99,6 +100,17 @@ final class HealCommand implements Callable<Integer> {
       markHealed(files);
     }
     return Math.max(finishExitCode, reportProblems(problems));
+  }
+
+  private static void requirePlugin(RunManifest manifest) {
+    try {
+      Plugins.loadPlugin(
+          manifest.configuration().database().plugin(),
+          manifest.localSettings().pluginJars().stream().map(Path::of).toList());
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException(
+          "cannot finish the run without its plugin: " + e.getMessage(), e);
+    }
   }
 
   private void warnOfIgnoredOverrides() {
@@ -184,19 +196,8 @@ final class HealCommand implements Callable<Integer> {
   private static int finishRun(RunFiles files, Map<String, String> localOptions)
       throws IOException, InterruptedException {
     files.requestFinish();
-    Optional<RunStatus> earlierStatus = files.readStatus();
     int exitCode = RunLauncher.launchRun(files, localOptions);
-    boolean wasInvalid =
-        earlierStatus
-            .map(RunStatus::outcome)
-            .filter(outcome -> outcome.kind() == RunOutcome.Kind.INVALID)
-            .isPresent();
-    if ((exitCode == ExitCode.BAD_INPUT || (exitCode == ExitCode.UNKNOWN && wasInvalid))
-        && earlierStatus.isPresent()
-        && files.needsHeal()) {
-      files.writeStatus(earlierStatus.get()); // It has the open faults, and any proven anomaly.
-    }
-    if (exitCode == ExitCode.UNKNOWN && files.needsHeal()) {
+    if ((exitCode == ExitCode.UNKNOWN || exitCode == ExitCode.INVALID) && files.needsHeal()) {
       System.out.printf(
           "%sRun this command again when the run's machines and recorders are reachable. If the checker timed out, add --set %s=DURATION.%n",
           files.lacksSealedHistory() ? "The history is not sealed. " : "", CHECK_TIMEOUT_KEY);

@@ -14,6 +14,7 @@ import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
+import io.isoproof.run.state.StatusBackup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -141,7 +142,15 @@ final class RunLauncher {
 
   static int superviseRun(RunFiles files, Map<String, String> localOptions)
       throws IOException, InterruptedException {
-    return printOutcome(new RunSupervisor(files, localOptions).superviseRun());
+    StatusBackup backup = StatusBackup.readStatus(files);
+    RunOutcome attemptOutcome = new RunSupervisor(files, localOptions).superviseRun();
+    RunOutcome outcome = backup.restoreAfterFailure(attemptOutcome);
+    if (!outcome.equals(attemptOutcome)) {
+      System.err.println(
+          "isoproof: warning: the earlier verdict stays, because this attempt has none: "
+              + attemptOutcome.formatReason());
+    }
+    return printOutcome(outcome);
   }
 
   /** Prints the outcome, and returns its exit code. */
@@ -157,7 +166,7 @@ final class RunLauncher {
   static void requestEnd(RunFiles files, boolean byUser) {
     try {
       if (byUser) {
-        files.requestStop();
+        files.requestStopOrStandbyExit();
       } else {
         files.requestFinish();
       }

@@ -31,9 +31,7 @@ final class StopCommand implements Callable<Integer> {
     if (run.queryCoordinator(new StatusRequest.StopRun()).isEmpty()) {
       RunFiles files = RunFiles.openRun(run.directory).requireWholeRun();
       boolean isForwarded = forwardStop(files);
-      if (!isForwarded || !files.isActive()) { // The file would make a standby exit.
-        files.requestStop();
-      }
+      files.requestStop(); // A standby relays this stop, or applies it after its takeover.
       if (!isForwarded && !files.isActive()) {
         System.out.println("The run in " + files.directory() + " is not active.");
         return 0;
@@ -61,6 +59,9 @@ final class StopCommand implements Callable<Integer> {
           System.out.printf(
               "No root answers. Stopped %s. 'isoproof heal %s' ends and collects all cells.%n",
               String.join(", ", cells), files.directory());
+        } else if (!files.isActive() && !manifest.listOtherCoordinators().isEmpty()) {
+          System.err.println(
+              "isoproof: warning: no coordinator answers. If a standby is about to take over, run 'isoproof stop' in its run directory.");
         }
         return !cells.isEmpty();
       }

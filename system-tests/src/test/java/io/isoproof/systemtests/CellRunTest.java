@@ -291,7 +291,16 @@ class CellRunTest {
     try (TestRun run = startRun("run", 2, 2)) {
       awaitCommitsInAllCells(run);
       TestRun.killMarkedProcesses(run.getDirectory());
-      assertThat(run.runCommand("stop").standardOutput()).contains("Stopped cell1, cell2.");
+      for (Cell cell : listCells(run)) {
+        assertThat(
+                IsoproofProcess.runCommand(
+                        directory,
+                        "stop",
+                        "--coordinator=" + cell.listCoordinatorAddresses().getFirst(),
+                        "--credentials=credentials")
+                    .exitCode())
+            .isZero();
+      }
       awaitIdleAgents(1, 2);
       assertThat(run.runCommand("status").exitCode()).isEqualTo(2);
       // The second cell's sealed history must then be checked again.
@@ -312,6 +321,20 @@ class CellRunTest {
       next.awaitExit(0);
       assertThat(listCells(next)).isEmpty();
       assertThat(next.getDirectory().resolve("cells")).doesNotExist();
+    }
+  }
+
+  @ExtendedTest
+  @Test
+  void stopInADeadRootsDirectoryReachesTheCells() throws Exception {
+    startAgents(1, 2);
+    try (TestRun run = startRun("run", 2, 2)) {
+      awaitCommitsInAllCells(run);
+      TestRun.killMarkedProcesses(run.getDirectory());
+
+      assertThat(run.runCommand("stop").standardOutput()).contains("Stopped cell1, cell2.");
+
+      awaitIdleAgents(1, 2);
     }
   }
 

@@ -81,6 +81,37 @@ class RunOutcomeTest {
     }
   }
 
+  @Test
+  void healWithoutThePluginsJarIsBadInput() throws Exception {
+    Files.writeString(directory.resolve("password.txt"), PasswordPlugin.PASSWORD);
+    String database =
+        "--set=database={plugin: %s, plugin-jars: %s, nodes: 1, options: {password: {file: password.txt}}}"
+            .formatted(
+                PasswordPlugin.NAME,
+                ReferenceWrapperPlugin.installPlugin(directory, PasswordPlugin.class));
+    try (TestRun run = new TestRun(directory.resolve("run"), SINGLE_NODE_RUN, database)) {
+      run.awaitCommits();
+      run.killHarness();
+      Path movedJar = Files.move(directory.resolve("plugin"), directory.resolve("moved"));
+
+      assertThat(
+              List.of(
+                  run.runCommand("heal"),
+                  IsoproofProcess.runCommand(
+                      directory, "heal", "--clean-up-only", run.getDirectory())))
+          .allSatisfy(
+              heal -> {
+                assertThat(heal.exitCode()).isEqualTo(254);
+                assertThat(heal.standardError())
+                    .contains("without its plugin: cannot read the plugin jar")
+                    .doesNotContain("\tat ");
+              });
+
+      Files.move(movedJar, directory.resolve("plugin"));
+      assertThat(run.runCommand("heal").standardOutput()).contains("The workload ran for only");
+    }
+  }
+
   private static void verifyOutcome(TestRun run, int exitCode, Verdict verdict) throws Exception {
     assertThat(run.readResults().get("exit-code").asInt()).isEqualTo(exitCode);
     assertThat(run.getDirectory().resolve("junit.xml"))

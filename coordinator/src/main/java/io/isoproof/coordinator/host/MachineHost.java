@@ -115,6 +115,11 @@ public final class MachineHost implements CoordinatorHost {
   }
 
   @Override
+  public boolean isStandbyExitRequested() {
+    return files.isStandbyExitRequested();
+  }
+
+  @Override
   public boolean hasStartedWorkload() {
     return files.hasStartedWorkload();
   }

@@ -85,12 +85,19 @@ final class Standby {
       if (status.map(RunStatus::outcome).isPresent()) {
         return false;
       }
-      if ((needsContact || sawCoordinator) && host.isStopRequested()) {
-        printUnknownOutcome("This standby was stopped.");
-        return false;
-      }
       // The coordinator can fail between its description of the run and its first status.
-      if (status.isPresent() || (!knewRun && runId != null)) {
+      boolean hasContact = status.isPresent() || (!knewRun && runId != null);
+      if (host.isStopRequested()) {
+        // A standby that knows the run keeps the stop, for the active coordinator or its takeover.
+        if ((needsContact || sawCoordinator) && (runId == null || host.isStandbyExitRequested())) {
+          printUnknownOutcome("This standby was stopped.");
+          return false;
+        }
+        if (status.isPresent() && !host.isStandbyExitRequested()) {
+          relayStop(status.get().runId());
+        }
+      }
+      if (hasContact) {
         sawCoordinator = true;
         deadlineMillis = loop.getClockMillis() + computeTakeoverDelay().toMillis();
       } else if (loop.getClockMillis() >= Math.min(deadlineMillis, silenceDeadlineMillis)) {
@@ -103,6 +110,13 @@ final class Standby {
       }
       loop.runUntil(() -> false, POLL_INTERVAL);
     }
+  }
+
+  /** Each poll repeats the request, so its result is not awaited. */
+  private void relayStop(String activeRunId) {
+    var _ =
+        host.sendStatusRequest(
+            requireNonNull(activeAddress), new StatusRequest.StopCell(activeRunId, true));
   }
 
   private void printUnknownOutcome(String reason) {

@@ -58,6 +58,9 @@ public interface CoordinatorHost {
    */
   boolean isFinishRequested();
 
+  /** Returns whether that stop is meant for this process only, as long as it is a standby. */
+  boolean isStandbyExitRequested();
+
   /** Returns whether the run directory has seen the workload run, under any coordinator. */
   boolean hasStartedWorkload();
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Simulated runs with a coordinator that lacks the current epoch, or has missed the run's end. */
 class FencingScenarioTest {
@@ -94,6 +95,26 @@ class FencingScenarioTest {
                 .containsAll(startMillis + 2_000, startMillis + 6_000))
         .as(simulator::formatTrace)
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopInTheStandbysDirectoryEndsTheWorkload(boolean isCoordinatorIsolated) {
+    SimulatedRun run = startRun(300, DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        60_000,
+        () -> {
+          first.isolated = isCoordinatorIsolated;
+          fleet.listProcesses(SimulatedCoordinator.class).stream()
+              .filter(coordinator -> coordinator.machine.equals(standby))
+              .forEach(coordinator -> coordinator.directory.stopRequested = true);
+        });
+    waitUntil(() -> !run.outcomes.isEmpty());
+
+    assertThat(run.outcomes.getFirst().kind()).as(simulator::formatTrace).isEqualTo(Kind.VALID);
+    assertThat(run.getStartMillis(RunPhase.HEALING) - run.getStartMillis(RunPhase.RUNNING))
+        .isLessThan(100_000);
   }
 
   @Test

@@ -30,7 +30,7 @@ final class SimulatedCoordinator extends SimulatedProcess
   boolean answersStatusRequests = true;
 
   private final SimulatedRun run;
-  private final SimulatedRunDirectory directory;
+  final SimulatedRunDirectory directory;
   private final List<SimulatedConnection> connections = new ArrayList<>();
 
   private Fleet fleet;
@@ -162,6 +162,11 @@ final class SimulatedCoordinator extends SimulatedProcess
   }
 
   @Override
+  public boolean isStandbyExitRequested() {
+    return directory.finishRequested;
+  }
+
+  @Override
   public boolean hasStartedWorkload() {
     return directory.hasStartedWorkload;
   }
@@ -219,6 +224,9 @@ final class SimulatedCoordinator extends SimulatedProcess
     boolean refused = (peer == null || !peer.isAlive()) && machine.hasRoute(peerMachine);
     if (!refused && !canReach(peer)) {
       return simulator.failLater(5_000);
+    }
+    if (!refused && request instanceof StatusRequest.StopCell) {
+      peer.directory.stopRequested = true;
     }
     Object reply =
         refused

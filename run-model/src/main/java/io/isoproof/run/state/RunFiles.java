@@ -41,6 +41,7 @@ public record RunFiles(Path directory) {
   private static final String STATUS_FILE = "status.json";
   private static final String STOP_FILE = "stop-requested";
   private static final String FINISH_FILE = "finish-requested";
+  private static final String EXIT_FILE = "standby-exit-requested";
   private static final String HEALED_FILE = "healed";
   private static final String STARTED_FILE = "workload-started";
   private static final String TEST_PATH_FILE = "test-file-path";
@@ -167,14 +168,7 @@ public record RunFiles(Path directory) {
         return true;
       }
     }
-    return readOutcome().map(RunOutcome::needsHeal).orElse(true) || wasResumptionRefused();
-  }
-
-  /** Returns whether a coordinator met an error in its set-up after the workload had started. */
-  private boolean wasResumptionRefused() throws IOException {
-    return hasStartedWorkload()
-        && readManifest().listCells().isEmpty()
-        && readOutcome().filter(outcome -> outcome.kind() == RunOutcome.Kind.BAD_INPUT).isPresent();
+    return readOutcome().map(RunOutcome::needsHeal).orElse(true);
   }
 
   /** Returns whether the run, or one of its cells, has neither a verdict nor a sealed history. */
@@ -297,6 +291,17 @@ public record RunFiles(Path directory) {
   /** Ends the workload at the user's request, so that the run is judged on the time that it ran. */
   public void requestStop() throws IOException {
     Files.write(directory.resolve(STOP_FILE), new byte[0]);
+  }
+
+  /** As {@link #requestStop}, but a standby exits and leaves the workload running. */
+  public void requestStopOrStandbyExit() throws IOException {
+    Files.write(directory.resolve(EXIT_FILE), new byte[0]);
+    requestStop();
+  }
+
+  /** Returns whether {@link #requestStopOrStandbyExit} or {@link #requestFinish} was called. */
+  public boolean isStandbyExitRequested() {
+    return Files.exists(directory.resolve(EXIT_FILE)) || isFinishRequested();
   }
 
   /** Ends the workload of a run whose processes died. The run is still judged on its whole plan. */

@@ -26,14 +26,38 @@ class RunFilesTest {
   @Test
   void refusalAfterTheWorkloadHasStartedIsNotFinal() throws IOException {
     RunFiles run = createRun("1", new Placement(List.of(), List.of()));
-    run.writeStatus(
-        RunStatus.createIdle(
-            run.readManifest(), new RunOutcome(RunOutcome.Kind.BAD_INPUT, "the port is in use")));
+    RunOutcome refusal = new RunOutcome(RunOutcome.Kind.BAD_INPUT, "the port is in use");
+    assertThat(endAttempt(run, refusal)).isEqualTo(refusal);
     assertThat(run.needsHeal()).isFalse();
 
+    Files.delete(run.directory().resolve("status.json"));
     Files.createFile(run.directory().resolve("workload-started"));
 
+    assertThat(endAttempt(run, refusal)).isEqualTo(refusal);
     assertThat(run.needsHeal()).isTrue();
+  }
+
+  @Test
+  void failedAttemptKeepsAnInvalidOutcome() throws IOException {
+    RunFiles run = createRun("1", new Placement(List.of(), List.of()));
+    Files.createFile(run.directory().resolve("workload-started"));
+    RunOutcome invalid = new RunOutcome(RunOutcome.Kind.INVALID, "no proofs", List.of("r1"), true);
+    endAttempt(run, invalid);
+
+    assertThat(endAttempt(run, RunOutcome.createUnknown("No checker finished.")))
+        .isEqualTo(invalid);
+    endAttempt(run, new RunOutcome(RunOutcome.Kind.BAD_INPUT, "the port is in use"));
+    assertThat(run.readOutcome()).contains(invalid);
+
+    RunOutcome proven = new RunOutcome(RunOutcome.Kind.INVALID, "proofs", List.of("r1"));
+    assertThat(endAttempt(run, proven)).isEqualTo(proven);
+    assertThat(run.needsHeal()).isFalse();
+  }
+
+  private static RunOutcome endAttempt(RunFiles run, RunOutcome outcome) throws IOException {
+    StatusBackup backup = StatusBackup.readStatus(run);
+    run.writeStatus(RunStatus.createIdle(run.readManifest(), outcome));
+    return backup.restoreAfterFailure(outcome);
   }
 
   @Test

@@ -1,0 +1,52 @@
+package io.isoproof.run.state;
+
+import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.placement.Cell;
+import java.io.IOException;
+
+/**
+ * The status of a whole run before an attempt to finish it. It has the open faults and any proven
+ * anomaly, which a failed attempt must not erase.
+ */
+public record StatusBackup(RunFiles files, RunStatus status) {
+  public static StatusBackup readStatus(RunFiles files) throws IOException {
+    return new StatusBackup(
+        files, files.readStatus().orElse(RunStatus.createIdle(files.readManifest(), null)));
+  }
+
+  /**
+   * Writes the status back if {@code outcome} is that of a failed attempt. Returns the outcome to
+   * report: the earlier one if it is invalid and {@code outcome} is unknown, or else {@code
+   * outcome}.
+   */
+  public RunOutcome restoreAfterFailure(RunOutcome outcome) throws IOException {
+    RunOutcome earlier = status.outcome();
+    if (earlier != null
+        && earlier.kind() == RunOutcome.Kind.INVALID
+        && outcome.kind() == RunOutcome.Kind.UNKNOWN
+        && files.needsHeal()) {
+      files.writeStatus(status);
+      return earlier;
+    }
+    if (outcome.kind() == RunOutcome.Kind.BAD_INPUT
+        && files.hasStartedWorkload()
+        && !hasRefusedCell()) {
+      files.writeStatus(status);
+    }
+    return outcome;
+  }
+
+  /** A cell's refusal is its final result, and so is part of the run's. */
+  private boolean hasRefusedCell() throws IOException {
+    for (Cell cell : files.readManifest().listCells()) {
+      if (files
+          .resolveCell(cell)
+          .readOutcome()
+          .filter(outcome -> outcome.kind() == RunOutcome.Kind.BAD_INPUT)
+          .isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
