@@ -6,6 +6,6 @@
 
 **Cause.** A result whose files had not arrived counted as a finished check.
 
-**Fix.** On a fleet, an invalid one no longer does, so `heal` checks again. If that gives `unknown`, the stored outcome stays `invalid`. Until such a `heal`, retention keeps the run. The repeated check has the same `timeouts.check`: with the tester's 3 s on a loaded machine it timed out again, and the run still lacked its proofs.
+**Fix.** On a fleet, an invalid one no longer does, so `heal` checks again. If that gives `unknown`, the outcome stays `invalid`, in `heal`'s output as in `status`, and `heal` advises `--set timeouts.check=DURATION`. On the tester's fleet, a `heal` with 1 ms wrote no proof, and the next with 5 minutes wrote the proofs. Until then, retention keeps the run.
 
-**Test.** `UnreportedProofScenarioTest.healWritesTheProofsThatAnInvalidRunLacks`.
+**Test.** `UnreportedProofScenarioTest.healWritesTheProofsThatAnInvalidRunLacks` and `RunFilesTest.failedAttemptKeepsAnInvalidOutcome`.

@@ -6,8 +6,8 @@
 
 **Cause.** The refusal replaced the run's status, and counted as a final outcome.
 
-**Fix.** A refusal after the workload has started is not final, which also repairs such directories. `heal` restores the earlier status after one. It reads the secrets first, so that a missing one stops no node and deletes no log.
+**Fix.** After a refusal that follows the workload's start, `StatusBackup` restores the status from before that `run` or `heal`, so the run still needs a `heal`. `heal` reads the secrets first, so that a missing one stops no node and deletes no log.
 
-**Cost.** Without the secrets, `heal` of an unfinished run without cells now heals no fault unless it has `--clean-up-only`, as its message says.
+**Cost.** Without the secrets, `heal` of an unfinished run without cells now heals no fault unless it has `--clean-up-only`, as its message says. After a `run` with such a refusal, `status` exits with 2 and advises `heal`. A directory in which an earlier release stored the refusal stays final.
 
 **Test.** `RunFilesTest.refusalAfterTheWorkloadHasStartedIsNotFinal` and `RunOutcomeTest.healThatCannotReadASecretLeavesTheRunToTheNextHeal`.
