@@ -6,71 +6,58 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 
 | Defect | Test |
 |---|---|
-| If a recorder's machine is away for over 150 s while a peer restarts with an old disk, the recorder is replaced. What only it had is lost without a gap, so a correct database can fail. | `RecorderReplacementScenarioTest.intactDiskIsKeptAfterALongOutageWhileARestartedPeerMayHaveAnOldOne` |
-| If the only recorder that has a batch restarts with an old disk before a replacement has copied that batch, it is lost without a gap. | `ReplacementCatchUpTest.onlyPeerWithTheBatchDoesNotVoteWithoutItAfterARollback` |
+| If a recorder's machine is away for over 150 s while a peer restarts with an old disk, and the writers of what only it had have ended too, that is lost without a gap. The run is `unknown` if a read shows a lost append, and can pass otherwise. | `RecorderReplacementScenarioTest.intactDiskIsKeptAfterALongOutageWhileARestartedPeerMayHaveAnOldOne` |
 
 ## A broken database can pass
 
 | Defect | Test |
 |---|---|
-| Under the snapshot isolation models and `consistent-view`, a Jepsen file or a run without a sweep can pass although every order of its unread blind appends violates the model. An exact check is NP-complete. | `CycleAnomalyTest.violationUnderEveryOrderOfUnreadAppendsDoesNotPass` |
-| A hang in a stop passes if a wrapper script kills the server and exits with 0. | `CleanStopTest.hungServerThatItsWrapperKillsDoesNotStopCleanly` |
+| Under the snapshot isolation models and `consistent-view`, a Jepsen file or a run without a sweep can pass although every order of its unread blind appends violates the model. An exact check is NP-complete, so only pairs of appends are tried. | `CycleAnomalyTest.violationUnderEveryOrderOfThreeUnreadAppendsDoesNotPass` |
+| While the recorders are partitioned, a cycle that needs real-time order on both sides is not found. | `PartitionedRunTest.provesACycleWithARealtimeEdgeOnEachSide` |
 | A stop passes if the server exits cleanly, and the trap of a wrapper that polls it then fails with 1. | `CleanStopTest.failedStepOfAPollingWrapperHasItsExitCode` |
-| Before Linux 6.15, after a node's `isoproof exit-watcher` was killed, an error code in that node's shutdown goes unnoticed. | `CleanStopTest.failedStopIsNotCleanWithoutAnExitWatcherOrPidfds` |
-| While no recorder is reachable from all worker processes, as in a partition, some have no real-time order. Their stale reads can pass, and the reported clock-skew bound does not show it. | `PartitionedRunTest.provesAStaleReadOnTheMinoritySide` |
-| Before Linux 6.15, a daemon's failed shutdown passes if its wrapper reports it with code 1. | `CleanStopTest.trapReportsTheFailureOfItsDaemonWithoutPidfds` |
-| At a low rate, a worker process that is cut off with a recorder, and later returns, can leave its replacement without real-time order. | `PartitionedRunTest.provesAStaleReadOfAProcessThatReplacesAStalledOneLateInThePartition` |
-| A worker process that cannot reach one recorder has no real-time order if the other recorders' disks are slow. | `PartitionedRunTest.provesAStaleReadOfAProcessThatReachesOnlyRecordersWithSlowDisks` |
+| Under a wrapper that translates the stop signal, a shutdown passes that takes up to twice the stop timeout. | `CleanStopTest.slowServerUnderATranslatingWrapperExceedsTheTimeout` |
+| Before Linux 6.15, a failed stop passes if a wrapper that cannot be suspended discards the server's exit code, as `supervisord` does. | `CleanStopTest.hungServerThatItsWrapperKillsDoesNotStopCleanlyWithoutPidfds` |
+| Before Linux 6.15, a daemon's failed shutdown passes unless its wrapper reports it with a code other than 1 or 127. | `CleanStopTest.trapReportsTheFailureOfItsDaemonWithoutPidfds` |
 
 ## A correct database can exit with 4
 
 | Defect | Test |
 |---|---|
-| `log-patterns` matches a line from before the run if a start command writes it again, as when it trims the log. | `LogFollowerTest.earlierLineOfATrimmedLogDoesNotMatch` |
-| After half of the stop timeout, a wrapper's trap can send a second SIGTERM, on which some servers abort. | `CleanStopTest.serverThatAbortsOnASecondSignalStopsCleanly` |
-| A server that only its wrapper's trap can stop gets half of the stop timeout, or a tenth before Linux 6.15. | `CleanStopTest.serverThatOnlyItsWrapperCanStopGetsTheWholeTimeout` |
+| `log-patterns` can match a line from before the run if a start command writes it again, as when it trims the log, and the line has no leading timestamp. | `LogFollowerTest.earlierLineOfATrimmedLogDoesNotMatch` |
+| A server that handles SIGTERM without exiting fails its stop if its wrapper stops it without a signal. | `CleanStopTest.serverThatItsWrapperStopsWithoutASignalStopsCleanly` |
 | The wrapper `set -e; server & trap 'kill $!' EXIT; wait` fails every stop, because its `kill` does. | `CleanStopTest.exitTrapThatKillsTheExitedServerStopsCleanly` |
+| If a node's start command launches a shared service manager, a fault on that node also hits the daemons of the manager's other services. | `DaemonMembershipTest.killExcludesADaemonOfAnotherServiceOfTheManager` |
 
-## A secret or a process can remain
+## A process can remain
 
 | Defect | Test |
 |---|---|
-| If a copy-on-write disk is full from a service's restart until its agent dies, that server can outlive the run. | `AgentRecoveryTest.serviceThatIsInNoRecordDoesNotOutliveTheRun` |
-| On a fleet, a secret that a node of `--leave-db-running` prints between the redaction and the log collection reaches the run directory. | `RunningNodeLogTest.secretThatIsLoggedAfterTheRunIsNotServed` |
+| If a copy-on-write disk is full from the restart of a service under a service manager until its agent dies, that server can outlive the run. | `AgentRecoveryTest.cleanupStopsAManagedServiceThatIsInNoRecord` |
 
 ## A run can exit with 2 although it could be decided
 
 | Defect | Test |
 |---|---|
-| A lost write is not proven behind more unreadable keys than the sweep can try in `timeouts.recovery`. | `UnreadableKeyScenarioTest.unreadablePagesThatOutlastTheRecoveryTimeoutHideNoLoss` |
-| Before Linux 6.15, under a wrapper with a trap, a server's exit code is lost in the last tenth of the stop timeout. | `CleanStopTest.serverThatExitsJustBeforeTheTimeoutStopsCleanlyWithoutPidfds` |
 | If one of three recorders loses its disk after another has moved, but before the replacement has heard from both peers, the majority is lost, even if the replaced machine returns intact. | `ReplacementCatchUpTest.usesTheReplacedDiskIfAPeerLosesItsOwnBeforeItAnswers` |
-| A worker machine that hangs, and resumes between the final sweep and the seal, can append to keys that the sweep has read. | `SilentProcessScenarioTest.workerOnAHungMachineCannotAppendAfterTheSweep` |
-
-## Commands and reports
-
-| Defect | Test |
-|---|---|
-| `check` and `export` exit with 254 if one copy of a segment is overwritten while they read it, or is deleted and not among the first 16,384. A second attempt succeeds. | `RunHistoryTest.readsTheSameRowsFromOtherCopiesAfterTheSegmentIsOverwritten` |
+| If every recorder that got a move is cut off within about 200 ms, and returns just as another coordinator moves a second recorder, the majority is lost although no disk is. | `ConcurrentMoveTest.majoritySurvivesTheMovesOfTwoCoordinators` |
+| If a fleet's only coordinator is cut off with a recorder for `timeouts.recorder-majority` while the workers go on, `heal` may count the duration only until that coordinator gave up. | `CutOffCoordinatorScenarioTest.durationIncludesTheWorkloadAfterTheCoordinatorGaveUp` |
 
 ## Suspected, and without a test
 
-- Two coordinators may still replace a majority of the recorders, if every recorder that got a move is cut off within about 200 ms, or if the move is made at the first start while no other recorder answers.
-- Two active roots of a run with cells are not fenced. One such run agreed on its verdict.
+- Two active roots of a run with cells are not fenced. Three such runs agreed on their verdicts.
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
 - One run announced a real-time anomaly, and its results had proofs only of the types of process order. The verdict was the same. The fixed loss of order after a recorder's return is the likely cause.
-- Rules that are flushed in a fault's last half second are not reported.
-- A password of up to three characters is not redacted if a command has it before a separator, as in `PASSWORD=abc;exec`. A `heal` that finishes a run after its password has changed can quote the former one in a log match or an exit's last output.
-- A wrapper that hangs in a stop after all other processes have exited passes.
-- If a node's start command launches a shared service manager, a daemon of that manager's other services can count for that node.
-- A `clients` partition involves every agent with the worker role, so the restart or loss of an idle one ends it early or makes it stuck.
-- `stop` in a dead root's directory does not stop its cells, and in a standby's directory it stops only the standby.
-- When `heal` collects a cell's results again, it replaces that cell's whole `proofs/`, with any file that a user put there.
-- A check with `-a` may pass although it lacks the proof of an announced anomaly that only `-a` forbids.
-- The live and the cold check can differ in `stale-read-count` and `contention`. Their verdicts agreed.
+- One overloaded run missed a stale read of 650 ms, with a reported bound of 714 ms. Overloaded runs with relays had up to 111 transactions without order for over 0.5 s.
+- A restarted recorder reports itself complete before it hears a writer, so an overdue replacement could precede the detection of an old disk.
+- A worker's late commit still gives 2 if a recorder that the coordinator cannot reach accepts it, or if the worker hangs only in the final probe.
+- `rate` is exceeded while a worker moves: one run had 6,496 transactions instead of 6,000.
+- An agent that no successor has reached obeys the replaced coordinator. The successor restarts the workers that this stops, once 19 s after the partition.
+- Only the wrapper's code counts for a server that the wrapper starts again during a stop, or that it reaps while the agent is down. A command that hangs after the server's exit is killed without a failure.
+- A password of up to three characters is not redacted if a command has it unquoted before `,` or `&`.
+- `stop` in a dead coordinator's directory only warns until the standby has taken over. Without a root, it misses a cell under a replacement coordinator.
+- A run whose proofs never arrived still prints their directory, and does not advise `heal`. A local `heal --clean-up-only` needs the plugin's jar.
+- Machines without nodes that are lost in the last `timeouts.agent` before the results are not named in them.
 - `heal` of an unfinished local run of the second release once reported lost machines.
-- `isolate` on `primaries` is without effect, with a misleading reason, if every node is a primary.
-- A stuck node that heals after the last sweep, and a node that is not checked and then lost, give 2 where 0 may be possible.
 
 ## Random schedules
 
@@ -87,14 +74,23 @@ Every batch of fresh seeds under the stricter oracle:
 | 8e1951ca | 20,000 | 1 |
 | f75829d1 | 4,500 | 1 |
 | c2d0563c | 3,500 | 0 |
+| be44e620 | 20,300 | 5 |
+| Before 949bcb02, while the schedules were extended | 19,100 | 38 |
+| 949bcb02 | 20,000 | 9 |
+| 9a866af9 | 35,300 | 7 |
+| f035cc49 | 25,500 | 7 |
+| aa0dd121 | 8,000 | 3 |
+| 0b27bfea | 34,500 | 8 |
+| 0b27bfea, with e5f65f1d and 3027e287 | 22,900 | 3 |
+| bd0c27fc | 8,700 | 0 |
 
-Each violation led to a fix of the product or of the oracle. No batch of 100,000 has been run.
+Each diagnosed violation led to a fix of the product or of the oracle, or to a known issue. No batch of 100,000 has been run.
 
 ## Weak checks
 
 An independent reviewer read each changed test and oracle. These remain weaker than they should be:
 
-- The simulator's oracle lets a hung or returning agent delay a step for as long as that lasts in a local run, on a coordinator's machine, and beside a long failure of another machine with the same role. It accepts any skip in a cluster that has had a hung readiness check, and does not check a fault's lateness near a failure.
-- The simulator has three nodes in a cluster. Its random schedules draw no unreadable keys, and are too short to reach the limit on skipped faults. Scenarios cover both. It [caught 19 of 20 planted defects](run-simulator.md#twenty-defects-from-an-independent-reviewer) before the oracle was tightened.
-- The reference store's tests of lost writes count only the crashes that follow an observed commit, so they can see more than their one or two. None uses the default faults. The planted isolation bugs run on 16 keys, and the examples' races are not run for their shipped durations.
+- The simulator's oracle lets a hung agent delay a step for as long as that lasts in a local run, on the machine of a coordinator without a standby, and beside a long failure of another machine with the same role. It does not check a fault's lateness near a full disk, near most fixed faults, or near a failure of a coordinator, of its nodes' machines or of two recorders.
+- About 1 in 1,000 schedules reaches the limit on skipped faults. The simulator [caught 19 of 20 planted defects](run-simulator.md#twenty-defects-from-an-independent-reviewer) before its oracle was tightened, and they were not planted again.
+- The tests of the reference store's stale reads use 1,000 ms of staleness; only `ClockAuditTest` has the default of 50 ms. `TutorialTest` counts only the crashes that follow an observed commit, so it can see more than one. The examples' races are not run for their shipped durations.
 - `ClockAuditTest` waits for fast transactions, so it can time out on an overloaded machine.
