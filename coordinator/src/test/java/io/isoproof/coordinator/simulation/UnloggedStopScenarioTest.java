@@ -11,6 +11,28 @@ import org.junit.jupiter.api.Test;
 /** A coordinator without a recorder majority stops the workers, and its successor does not know. */
 class UnloggedStopScenarioTest {
   @Test
+  void workerWhoseAgentHangsAtTheStartIsNotRestarted() {
+    Simulator simulator = new Simulator(1);
+    try (SimulatedFleet fleet =
+        new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false)) {
+      SimulatedRun run =
+          new SimulatedRun(
+              fleet,
+              SimulatedRun.createConfiguration(1, 60, 2, ScheduleOptions.NONE),
+              DatabaseDefect.NONE);
+      for (String name : List.of("worker-1", "worker-2")) {
+        SimulatedMachine machine = fleet.getMachine(name);
+        run.scheduleInPhase(RunPhase.RUNNING, 0, () -> machine.getAgent().hung = true);
+        run.scheduleInPhase(RunPhase.RUNNING, 13_000, () -> machine.getAgent().hung = false);
+      }
+
+      run.awaitEnd();
+
+      assertThat(run.readLog().getWorkerAssignments()).as(simulator::formatTrace).hasSize(2);
+    }
+  }
+
+  @Test
   void successorResumesTheWorkloadOfStoppedWorkers() {
     Simulator simulator = new Simulator(1);
     try (SimulatedFleet fleet =
