@@ -7,7 +7,7 @@ The database got no request in the remaining 42 s, and the run exited with 2. By
 
 **Cause.** An agent that no successor has reached still obeys the old coordinator. A worker process ignores `Start` after any other request, and nothing restarted an idle process.
 
-**Fix.** A process that is still idle 10 s after `Start`, before the workload's end, is restarted.
+**Fix.** A process's status says whether it has had a request. If so, and it is idle before the workload's end, it is restarted. The first version instead waited 10 s after `Start`. An independent tester of that fix showed that it restarted a healthy process whose agent was paused meanwhile, so that a correct run exited with 2.
 
 **Two related mistakes,** found by reading and shown only by their tests:
 
@@ -16,4 +16,4 @@ The database got no request in the remaining 42 s, and the run exited with 2. By
 
 **Tests.** `UnloggedStopScenarioTest`, `RunFollowerTest` and `RecorderServerTest.fencedCoordinatorNeitherClosesAStreamNorEndsTheWorkload`.
 
-**Cost.** Such a process is idle for 10 s more, and for its restart: 19 s in all on loaded cores. The gap counts against coverage. `GetStatus` has a new field.
+**Cost.** Such a process is idle for its restart: 19 s in all on loaded cores. The gap counts against coverage. `GetStatus` and `WorkerStatus` each have a new field.

@@ -158,7 +158,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               true,
               0,
               0,
-              0);
+              0,
+              false);
       sendRequest(
           connection,
           new CoordinatorRequest.Report(

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param appendOkCount the part of {@code okCount} that has an append
  * @param clockMillis the process's monotonic clock
  * @param workloadMillis the time since the run's workload began, or 0 before this process joins it
+ * @param hasReceivedRequest if true, the process ignores any further {@link WorkerRequest.Start}
  */
 public record WorkerStatus(
     int streamId,
@@ -35,7 +36,8 @@ public record WorkerStatus(
     boolean majorityReplied,
     long appendOkCount,
     long clockMillis,
-    long workloadMillis) {
+    long workloadMillis,
+    boolean hasReceivedRequest) {
   public boolean hasCompletedTask(long taskId) {
     return lastResult != null && lastResult.taskId() == taskId;
   }

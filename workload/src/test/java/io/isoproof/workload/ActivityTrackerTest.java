@@ -34,7 +34,8 @@ class ActivityTrackerTest {
             !stalled,
             appendOkCount,
             second * 1000L,
-            0);
+            0,
+            true);
     tracker
         .addStatus(status, okCount - appendOkCount)
         .ifPresent(activity -> records.add(WorkerActivity.decodeJson(activity.encodeJson())));

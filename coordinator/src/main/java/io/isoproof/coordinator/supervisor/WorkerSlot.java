@@ -76,9 +76,6 @@ public final class WorkerSlot {
   /** When the process last committed, or had a known reason not to. */
   private long commitMillis;
 
-  /** When the incarnation was first asked to start the workload, on the process's clock. */
-  private long startRequestClockMillis = Long.MAX_VALUE;
-
   private boolean failedSinceCommit;
   private boolean movedSinceCommit;
   private int streamId = -1;
@@ -163,7 +160,6 @@ public final class WorkerSlot {
     streamId = assignment.streamId();
     status = null;
     lastRequest = null;
-    startRequestClockMillis = Long.MAX_VALUE;
     moved = false;
     silenceStartMillis = context.getClockMillis();
   }
@@ -335,7 +331,6 @@ public final class WorkerSlot {
       return;
     }
     long nowMillis = context.getClockMillis();
-    startRequestClockMillis = Math.min(startRequestClockMillis, nowMillis + clockOffsetMillis);
     sendRequest(
         new WorkerRequest.Start(
             nowMillis - (long) scheduleMillis,
@@ -348,14 +343,14 @@ public final class WorkerSlot {
   }
 
   /**
-   * Returns whether the process is idle before the workload's end, long after {@link #sendStart}.
-   * It ignores that request once a coordinator has stopped it, even one that could not log that.
+   * Returns whether the process is idle before the workload's end, and ignores {@link #sendStart},
+   * as it does once a coordinator has stopped it, even one that could not log that.
    */
   boolean ignoresStart() {
     return status != null
         && isIdle()
         && status.workloadMillis() < context.getConfiguration().duration().toMillis()
-        && status.clockMillis() - STATUS_TIMEOUT_MILLIS > startRequestClockMillis;
+        && status.hasReceivedRequest();
   }
 
   /** Returns when the process last committed a transaction or swept a key. */

@@ -285,7 +285,8 @@ final class SimulatedWorker extends SimulatedProcess {
             simulator.getNowMillis(),
             activityTracker == null
                 ? 0
-                : activityTracker.computeWorkloadMillis(simulator.getNowMillis()));
+                : activityTracker.computeWorkloadMillis(simulator.getNowMillis()),
+            hasReceivedRequest);
     if (activityTracker != null) {
       stopping |= activityTracker.isOverdue(status);
       activityTracker

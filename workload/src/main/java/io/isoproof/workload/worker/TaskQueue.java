@@ -75,6 +75,10 @@ final class TaskQueue {
     }
   }
 
+  synchronized boolean hasReceivedRequest() {
+    return hasReceivedRequest;
+  }
+
   synchronized Phase getPhase() {
     return tasks.isEmpty() ? Phase.IDLE : tasks.getFirst().phase;
   }

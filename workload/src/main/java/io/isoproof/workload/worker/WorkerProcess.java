@@ -201,6 +201,8 @@ public final class WorkerProcess implements AutoCloseable {
   private synchronized void reportStatus() {
     WorkerMetrics metrics = context.metrics;
     long clockMillis = readClockMillis();
+    // Read before the phase, so that a request in between does not look like an ignored one.
+    boolean hasReceivedRequest = tasks.hasReceivedRequest();
     WorkerStatus status =
         new WorkerStatus(
             context.parameters.streamId(),
@@ -219,7 +221,8 @@ public final class WorkerProcess implements AutoCloseable {
             context.log.pollMajorityReply(majoritySize),
             metrics.getAppendOkCount(),
             clockMillis,
-            activityTracker == null ? 0 : activityTracker.computeWorkloadMillis(clockMillis));
+            activityTracker == null ? 0 : activityTracker.computeWorkloadMillis(clockMillis),
+            hasReceivedRequest);
     if (activityTracker != null) {
       activityTracker
           .addStatus(status, metrics.getReadOkCount())
