@@ -13,10 +13,10 @@
 | A writer's first retained batch | All earlier ones are recorded, and the writer cannot send them again |
 | A recorder that lost its disk: what one less than a majority of its voters report | With that recorder, they are a majority. Within guarantee P1, each of them that loses its disk copies it from another |
 
-A recorder that recovers from all of its peers needs these lengths too. While no reachable peer has them, its status is not `complete` and it has no `membership` file. So the coordinator keeps the absent disk, however long it is away, and the other directories alone have a gap.
+A recorder that recovers from all of its peers needs these lengths too. While no reachable peer has them, its status is not `complete` and its `membership` file [lists them](BUG-trailing-recorder-causes-a-gap.md). So the coordinator keeps the absent disk, however long it is away, and the other directories alone have a gap.
 If all recorders lack the same required batch, each gives up its `membership` file and reports `MAJORITY_LOST`, even if it was active. The history then has a gap.
 
-**Cost.** A summary has one more list, of the streams in which its sender trails. The protocol version is 5. No file format changed.
+**Cost.** A summary has one more list, of the streams in which its sender trails. The protocol version is 5.
 
 **Limit.** The lengths are kept in memory. If every process that knew them has ended, [nothing can detect the old disk](BUG-replacement-trusts-old-disk.md).
 

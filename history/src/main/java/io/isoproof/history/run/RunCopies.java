@@ -132,7 +132,9 @@ final class RunCopies {
       List<Segment> segments = segmentsByCopy.get(index);
       if (!copy.isDamaged()
           && !StreamRanges.hasHole(segments.stream())
-          && StreamRanges.coversBatches(segments.stream(), batchCounts)) {
+          && StreamRanges.coversBatches(segments.stream(), batchCounts)
+          && StreamRanges.coversBatches(
+              segmentsByCopy.stream().flatMap(List::stream), membership.get().requiredCounts())) {
         intactRecorders.add(membership.get().recorderIndex());
       }
     }

@@ -11,13 +11,24 @@ import java.util.Map;
  *
  * @param batchCounts how many batches of each stream the directory held durably when the file was
  *     written. A directory that holds fewer has lost its end
+ * @param requiredCounts stream lengths that the recorder knew to be required and did not hold.
+ *     Unless the run's directories together hold them, this one may be an old copy
  */
-public record Membership(int recorderIndex, int recorderCount, Map<Integer, Long> batchCounts) {
+public record Membership(
+    int recorderIndex,
+    int recorderCount,
+    Map<Integer, Long> batchCounts,
+    Map<Integer, Long> requiredCounts) {
   private static final int VERSION = 1;
 
   /** Creates the membership of a recorder that holds no batch yet. */
   public Membership(int recorderIndex, int recorderCount) {
     this(recorderIndex, recorderCount, Map.of());
+  }
+
+  /** Creates a membership with empty {@code requiredCounts}. */
+  public Membership(int recorderIndex, int recorderCount, Map<Integer, Long> batchCounts) {
+    this(recorderIndex, recorderCount, batchCounts, Map.of());
   }
 
   /** Returns the contents of the membership file. */
@@ -27,6 +38,9 @@ public record Membership(int recorderIndex, int recorderCount, Map<Integer, Long
     writer.writeUnsigned(recorderCount);
     writer.writeUnsigned(recorderIndex);
     BatchCounts.writeCounts(writer, batchCounts);
+    if (!requiredCounts.isEmpty()) {
+      BatchCounts.writeCounts(writer, requiredCounts);
+    }
     return writer.toChecksummedArray();
   }
 
@@ -37,7 +51,9 @@ public record Membership(int recorderIndex, int recorderCount, Map<Integer, Long
     int recorderCount = reader.readBoundedInt("recorder count", Integer.MAX_VALUE);
     int recorderIndex = reader.readBoundedInt("recorder index", recorderCount - 1);
     Map<Integer, Long> batchCounts = BatchCounts.readCounts(reader);
+    Map<Integer, Long> requiredCounts =
+        reader.getRemaining() > 0 ? BatchCounts.readCounts(reader) : Map.of();
     reader.requireEnd();
-    return new Membership(recorderIndex, recorderCount, batchCounts);
+    return new Membership(recorderIndex, recorderCount, batchCounts, requiredCounts);
   }
 }

@@ -122,7 +122,8 @@ public final class Replica implements StateMachine {
   public void onTick() {
     catchUp.onTick();
     updateProgress();
-    storage.setSuspect(isDiskSuspect());
+    storage.setRequiredLengths(
+        isDiskSuspect() ? requiredLengths.getMissingLengths() : StreamCounts.EMPTY);
     if (environment.readTimerNanos() - summaryNanos >= SUMMARY_INTERVAL_NANOS) {
       queueSummaryForPeers();
     }

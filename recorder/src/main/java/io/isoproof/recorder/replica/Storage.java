@@ -23,10 +23,11 @@ public interface Storage {
   void saveState(DurableState state);
 
   /**
-   * Sets whether the disk may be an old copy, which readers of an unsealed run must not count as
-   * intact. Unlike damage, this does not outlast the incarnation.
+   * Sets the {@code lengths} that a reader of an unsealed run must find in the run's directories
+   * before it counts this one, which may be an old copy, as intact. Unlike damage, this does not
+   * outlast the incarnation.
    */
-  void setSuspect(boolean suspect);
+  void setRequiredLengths(StreamCounts lengths);
 
   /** Returns the number of consecutive batches of {@code stream}, from sequence number 0. */
   long getLength(int stream);

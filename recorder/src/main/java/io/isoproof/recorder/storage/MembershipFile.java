@@ -21,9 +21,13 @@ record MembershipFile(Disk disk, Membership identity) {
     }
   }
 
-  void writeLengths(StreamCounts durableLengths) {
+  void writeLengths(StreamCounts durableLengths, StreamCounts requiredLengths) {
     Membership contents =
-        new Membership(identity.recorderIndex(), identity.recorderCount(), durableLengths.toMap());
+        new Membership(
+            identity.recorderIndex(),
+            identity.recorderCount(),
+            durableLengths.toMap(),
+            requiredLengths.toMap());
     disk.writeFile(RunLayout.MEMBERSHIP_FILE, contents.toBytes());
   }
 }

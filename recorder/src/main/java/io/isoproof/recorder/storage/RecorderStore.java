@@ -41,7 +41,7 @@ public final class RecorderStore implements Storage, AutoCloseable {
   private final StoredSamples storedSamples = new StoredSamples();
   private final int logBytes;
   private int listedFileCount;
-  private boolean suspect;
+  private StreamCounts requiredLengths = StreamCounts.EMPTY;
 
   /**
    * Loads the directory.
@@ -100,9 +100,9 @@ public final class RecorderStore implements Storage, AutoCloseable {
   }
 
   @Override
-  public void setSuspect(boolean suspect) {
-    if (suspect != this.suspect) {
-      this.suspect = suspect;
+  public void setRequiredLengths(StreamCounts lengths) {
+    if (!lengths.equals(requiredLengths)) {
+      requiredLengths = lengths;
       syncLogs();
       updateMembershipFile();
     }
@@ -233,10 +233,8 @@ public final class RecorderStore implements Storage, AutoCloseable {
   /** Requires synced logs. */
   private void updateMembershipFile() {
     listedFileCount = catalog.getFileCount();
-    if (suspect) {
-      disk.deleteFile(RunLayout.MEMBERSHIP_FILE);
-    } else if (getState().complete()) {
-      membershipFile.writeLengths(getLengths());
+    if (getState().complete()) {
+      membershipFile.writeLengths(getLengths(), requiredLengths);
     }
   }
 

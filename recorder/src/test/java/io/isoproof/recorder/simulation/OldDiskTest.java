@@ -2,15 +2,21 @@ package io.isoproof.recorder.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.history.Gap;
 import io.isoproof.history.batch.BatchEncoder;
+import io.isoproof.history.run.RunHistory;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.recorder.RecorderStatus.State;
 import io.isoproof.recorder.control.ControlSession;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Recorders 0 and 2 of three acknowledged a batch while recorder 1 was cut off. Its writer has
@@ -28,12 +34,13 @@ final class OldDiskTest {
   private final RecorderMachines machines =
       new RecorderMachines(scheduler, network, PlantedDefect.NONE);
   private final List<SimulatedRecorder> recorders = machines.current;
+  private ControlSession session;
+  @TempDir Path directory;
 
   @BeforeEach
   void recordBatchAndRollBackDisk() {
     SimulatedProcess writer = network.addProcess(_ -> {});
-    ControlSession session =
-        new ControlSession(network.getRecorderEndpoints(writer), writer.createEnvironment());
+    session = new ControlSession(network.getRecorderEndpoints(writer), writer.createEnvironment());
     writer.start(session);
     network.heal();
     CompletableFuture<?> acquisition = session.acquireEpoch();
@@ -47,16 +54,50 @@ final class OldDiskTest {
   }
 
   @Test
-  void oldDiskIsNotReportedAsCompleteUntilTheOnlyCopyReturns() {
+  void oldDiskIsNotReportedAsCompleteUntilTheOnlyCopyReturns() throws IOException {
     runWithOnly(1, 2, WRITER_ID);
     assertThat(recorders.get(2).reportsCompleteDisk()).isFalse();
-    assertThat(hasMembershipFile(recorders.get(2))).isFalse();
+    assertThat(findGaps(1, 2)).extracting(Gap::location).containsExactly("all streams");
 
     runWithOnly(0, 1, 2, WRITER_ID);
     assertThat(recorders)
         .allMatch(recorder -> recorder.isActive() && recorder.getLength(CONTROL_STREAM) == 1)
         .allMatch(SimulatedRecorder::reportsCompleteDisk)
         .allMatch(OldDiskTest::hasMembershipFile);
+  }
+
+  @Test
+  void trailingRecorderThatRestartsAloneIsIntactWithACopyOfTheRequiredBatch() throws IOException {
+    recorders.get(1).crash(true);
+    runWithOnly(1, WRITER_ID);
+    assertThat(recorders.get(1).reportsCompleteDisk()).isFalse();
+
+    assertThat(findGaps(0, 1)).isEmpty();
+    assertThat(findGaps(1, 2)).extracting(Gap::location).containsExactly("all streams");
+  }
+
+  @Test
+  void trailingRecorderThatRestartedAloneDetectsTheLossOfItsDataFiles() {
+    runWithOnly(0, 1, 2, WRITER_ID);
+    CompletableFuture<?> append = session.append(BatchEncoder.encodeControlRecord("{}"));
+    runWithOnly(0, 2, WRITER_ID);
+    assertThat(append).isCompleted();
+    SimulatedRecorder recorder = recorders.get(1);
+    recorder.crash(true);
+    runWithOnly(1, WRITER_ID);
+    assertThat(recorder.getLength(CONTROL_STREAM)).isOne();
+    assertThat(recorder.reportsCompleteDisk()).isFalse();
+
+    SimulatedDisk disk = recorder.getDisk().createCopy();
+    disk.listFiles().stream()
+        .filter(
+            name -> name.endsWith(RunLayout.LOG_SUFFIX) || name.endsWith(RunLayout.SEGMENT_SUFFIX))
+        .forEach(disk::deleteFile);
+    recorder.replaceDisk(disk.createCopy());
+    runWithOnly(1);
+
+    assertThat(recorder.reportsCompleteDisk()).isFalse();
+    assertThat(hasMembershipFile(recorder)).isFalse();
   }
 
   @Test
@@ -89,6 +130,20 @@ final class OldDiskTest {
   /** A reader reports a gap unless a majority of the directories has a membership file. */
   private static boolean hasMembershipFile(SimulatedRecorder recorder) {
     return recorder.getDisk().listFiles().contains(RunLayout.MEMBERSHIP_FILE);
+  }
+
+  /** Returns the gaps of a run that has only the directories of {@code recorderIndexes}. */
+  private List<Gap> findGaps(int... recorderIndexes) throws IOException {
+    Path runDirectory = Files.createTempDirectory(directory, "run");
+    for (int index : recorderIndexes) {
+      Path copy = runDirectory.resolve(RunLayout.RECORDERS_DIRECTORY).resolve("r" + index);
+      Files.createDirectories(copy);
+      SimulatedDisk disk = recorders.get(index).getDisk();
+      for (String name : disk.listFiles()) {
+        Files.write(copy.resolve(name), disk.readFile(name).orElseThrow());
+      }
+    }
+    return RunHistory.findGaps(runDirectory);
   }
 
   private void runWithOnly(Integer... connectedProcesses) {
