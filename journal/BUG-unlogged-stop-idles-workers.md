@@ -16,4 +16,4 @@ The database got no request in the remaining 42 s, and the run exited with 2. By
 
 **Tests.** `UnloggedStopScenarioTest`, `RunFollowerTest` and `RecorderServerTest.fencedCoordinatorNeitherClosesAStreamNorEndsTheWorkload`.
 
-**Cost.** Such a process is idle for its restart: 19 s in all on loaded cores. The gap counts against coverage. `GetStatus` and `WorkerStatus` each have a new field.
+**Cost.** Such a process is idle for its restart. The gap counts against coverage. `GetStatus` and `WorkerStatus` each have a new field.

@@ -16,7 +16,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | While the recorders are partitioned, a cycle that needs real-time order on both sides is not found. | `PartitionedRunTest.provesACycleWithARealtimeEdgeOnEachSide` |
 | A stop passes if the server exits cleanly, and the trap of a wrapper that polls it then fails with 1. | `CleanStopTest.failedStepOfAPollingWrapperHasItsExitCode` |
 | Under a wrapper that translates the stop signal, a shutdown passes that takes up to twice the stop timeout. | `CleanStopTest.slowServerUnderATranslatingWrapperExceedsTheTimeout` |
-| Before Linux 6.15, a failed stop passes if a wrapper that cannot be suspended discards the server's exit code, as `supervisord` does. | `CleanStopTest.hungServerThatItsWrapperKillsDoesNotStopCleanlyWithoutPidfds` |
+| Before Linux 6.15, a failed stop passes if a wrapper that cannot be suspended discards the server's exit code, as `supervisord` or a restart loop in Python does. | `CleanStopTest.hungServerThatItsWrapperKillsDoesNotStopCleanlyWithoutPidfds` |
 | Before Linux 6.15, a daemon's failed shutdown passes unless its wrapper reports it with a code other than 1 or 127. | `CleanStopTest.trapReportsTheFailureOfItsDaemonWithoutPidfds` |
 
 ## A correct database can exit with 4
@@ -26,6 +26,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | `log-patterns` can match a line from before the run if a start command writes it again, as when it trims the log, and the line has no leading timestamp. | `LogFollowerTest.earlierLineOfATrimmedLogDoesNotMatch` |
 | A server that handles SIGTERM without exiting fails its stop if its wrapper stops it without a signal. | `CleanStopTest.serverThatItsWrapperStopsWithoutASignalStopsCleanly` |
 | The wrapper `set -e; server & trap 'kill $!' EXIT; wait` fails every stop, because its `kill` does. | `CleanStopTest.exitTrapThatKillsTheExitedServerStopsCleanly` |
+| A restart loop that is piped to `tee` can fail its stop if the server shuts down slowly. | `CleanStopTest.serverThatAPipedLoopRestartsGetsItsOwnTimeout` |
 | If a node's start command launches a shared service manager, a fault on that node also hits the daemons of the manager's other services. | `DaemonMembershipTest.killExcludesADaemonOfAnotherServiceOfTheManager` |
 
 ## A process can remain
@@ -40,6 +41,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 |---|---|
 | If one of three recorders loses its disk after another has moved, but before the replacement has heard from both peers, the majority is lost, even if the replaced machine returns intact. | `ReplacementCatchUpTest.usesTheReplacedDiskIfAPeerLosesItsOwnBeforeItAnswers` |
 | If every recorder that got a move is cut off within about 200 ms, and returns just as another coordinator moves a second recorder, the majority is lost although no disk is. | `ConcurrentMoveTest.majoritySurvivesTheMovesOfTwoCoordinators` |
+| An invalid run whose proofs never arrived is `unknown` after a `heal` that was killed, until another finishes its check. | `RunFilesTest.killedAttemptKeepsAnInvalidOutcome` |
 | If a fleet's only coordinator is cut off with a recorder for `timeouts.recorder-majority` while the workers go on, `heal` may count the duration only until that coordinator gave up. | `CutOffCoordinatorScenarioTest.durationIncludesTheWorkloadAfterTheCoordinatorGaveUp` |
 
 ## Suspected, and without a test
@@ -53,6 +55,8 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 - `rate` is exceeded while a worker moves: one run had 6,496 transactions instead of 6,000.
 - An agent that no successor has reached obeys the replaced coordinator. The successor restarts the workers that this stops, once 19 s after the partition.
 - Only the wrapper's code counts for a server that the wrapper starts again during a stop, or that it reaps while the agent is down. A command that hangs after the server's exit is killed without a failure.
+- An agent's crash during a stop gives 2 under some correct wrappers, such as a restart loop.
+- A report with a replaced worker's statuses is applied to its replacement. One run restarted a process twice.
 - A password of up to three characters is not redacted if a command has it unquoted before `,` or `&`.
 - `stop` in a dead coordinator's directory only warns until the standby has taken over. Without a root, it misses a cell under a replacement coordinator.
 - A run whose proofs never arrived still prints their directory, and does not advise `heal`. A local `heal --clean-up-only` needs the plugin's jar.
@@ -91,6 +95,7 @@ Each diagnosed violation led to a fix of the product or of the oracle, or to a k
 An independent reviewer read each changed test and oracle. These remain weaker than they should be:
 
 - The simulator's oracle lets a hung agent delay a step for as long as that lasts in a local run, on the machine of a coordinator without a standby, and beside a long failure of another machine with the same role. It does not check a fault's lateness near a full disk, near most fixed faults, or near a failure of a coordinator, of its nodes' machines or of two recorders.
+- The oracle's `restartsWithoutQuorum` permits a failure of `node-exits` without checking that a majority runs, and `lacksRouteToOnlyNode` accepts a broken route in only a part of the probe.
 - About 1 in 1,000 schedules reaches the limit on skipped faults. The simulator [caught 19 of 20 planted defects](run-simulator.md#twenty-defects-from-an-independent-reviewer) before its oracle was tightened, and they were not planted again.
 - The tests of the reference store's stale reads use 1,000 ms of staleness; only `ClockAuditTest` has the default of 50 ms. `TutorialTest` counts only the crashes that follow an observed commit, so it can see more than one. The examples' races are not run for their shipped durations.
 - `ClockAuditTest` waits for fast transactions, so it can time out on an overloaded machine.

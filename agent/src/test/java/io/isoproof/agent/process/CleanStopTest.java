@@ -359,6 +359,16 @@ class CleanStopTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a server that starts after the root's exit has only the rest of the first timeout",
+      withExceptions = AssertionError.class)
+  void serverThatAPipedLoopRestartsGetsItsOwnTimeout() throws Exception {
+    String traps = "trap 'sleep 3; exit 0' TERM";
+    String wrapper = "{ trap : TERM; SERVER; SERVER; } | cat";
+    assertThat(stopWrapper(wrapper, traps, Duration.ofSeconds(5))).isEqualTo(CLEAN_STOP);
+  }
+
+  @Test
   void serverUnderATracerStopsCleanly() throws Exception {
     String tracer =
         """

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunFilesTest {
   @TempDir Path parent;
@@ -52,6 +53,22 @@ class RunFilesTest {
     RunOutcome proven = new RunOutcome(RunOutcome.Kind.INVALID, "proofs", List.of("r1"));
     assertThat(endAttempt(run, proven)).isEqualTo(proven);
     assertThat(run.needsHeal()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "the backup is only in memory", withExceptions = AssertionError.class)
+  void killedAttemptKeepsAnInvalidOutcome() throws IOException {
+    RunFiles run = createRun("1", new Placement(List.of(), List.of()));
+    Files.createFile(run.directory().resolve("workload-started"));
+    RunOutcome invalid = new RunOutcome(RunOutcome.Kind.INVALID, "no proofs", List.of("r1"), true);
+    endAttempt(run, invalid);
+
+    // The killed attempt has written only its progress.
+    var _ = StatusBackup.readStatus(run);
+    run.writeStatus(RunStatus.createIdle(run.readManifest(), null));
+
+    assertThat(endAttempt(run, RunOutcome.createUnknown("No checker finished.")))
+        .isEqualTo(invalid);
   }
 
   private static RunOutcome endAttempt(RunFiles run, RunOutcome outcome) throws IOException {
