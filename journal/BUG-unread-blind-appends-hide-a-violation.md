@@ -6,7 +6,7 @@
 
 **Cause.** The checker adds only edges that hold in every execution, and the order of the two appends is unknown. Serializable models, and those up to `read-committed`, are exact, because any acyclic graph extends to an order of such appends. In a run with a final sweep, an unread append rules out `valid` unless it follows the sweep. So the defect affects Jepsen files and runs without a sweep.
 
-**Partial fix.** The violation is a case distinction with one cycle for each order, and a proof has one cycle. So the best verdict without a new proof format is `unknown`. In a history without a sweep, `AppendOrderSearch` looks for two appenders of one key that each have a path to the other. That never rejects a correct history. It reads at most 1,024 edges for each path, down to 64 ranks below the first appender, and follows no real-time edge. The two paths form a cycle, so only appenders on short cycles are tried. That costs one more search for G2, and a visit of every key if it finds any. The first version searched from every appender, which an independent tester of the fix measured as 5 to over 25 times the time of the check.
+**Partial fix.** The violation is a case distinction with one cycle for each order, and a proof has one cycle. So the best verdict without a new proof format is `unknown`. In a history without a sweep, `AppendOrderSearch` looks for two appenders of one key that each have a path to the other. That never rejects a correct history. It reads at most 1,024 edges for each path, down to 64 ranks below the first appender, and follows no real-time edge. The two paths form a cycle, so only appenders on short cycles are tried. That costs one more search for G2, and a visit of every key if it finds any. The first version searched from every appender, which an independent tester of the fix measured as 5 to over 25 times the time of the check. A correct history with many write skews and many unread appends still has that cost: 24 s of CPU instead of 1.2 s for 30,000 transactions with up to eight blind appends each, in one run.
 
 Two other designs were not built:
 

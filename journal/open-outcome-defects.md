@@ -44,6 +44,12 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | An invalid run whose proofs never arrived is `unknown` after a `heal` that was killed, until another finishes its check. | `RunFilesTest.killedAttemptKeepsAnInvalidOutcome` |
 | If a fleet's only coordinator is cut off with a recorder for `timeouts.recorder-majority` while the workers go on, `heal` may count the duration only until that coordinator gave up. | `CutOffCoordinatorScenarioTest.durationIncludesTheWorkloadAfterTheCoordinatorGaveUp` |
 
+## Rare combinations of failures
+
+| Defect | Test |
+|---|---|
+| In 18 of 100,000 simulated runs with failures of the harness, the result or its timing was not the expected one. Four failed `convergence` for a node that may be correct. None is diagnosed. | `RunSimulationTest.undiagnosedSchedulesKeepTheInvariants` |
+
 ## Suspected, and without a test
 
 - Two active roots of a run with cells are not fenced. Three such runs agreed on their verdicts.
@@ -87,8 +93,9 @@ Every batch of fresh seeds under the stricter oracle:
 | 0b27bfea | 34,500 | 8 |
 | 0b27bfea, with e5f65f1d and 3027e287 | 22,900 | 3 |
 | bd0c27fc | 8,700 | 0 |
+| dadf5a12 | 100,000 | 18 |
 
-Each diagnosed violation led to a fix of the product or of the oracle, or to a known issue. No batch of 100,000 has been run.
+Each diagnosed violation led to a fix of the product or of the oracle, or to a known issue.
 
 ## Weak checks
 

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunSimulationTest {
   private static final int SCHEDULE_COUNT = Integer.getInteger("isoproof.runScheduleCount", 1_000);
@@ -56,6 +57,16 @@ class RunSimulationTest {
     if (!violations.isEmpty()) {
       throw violations.getFirst();
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "the violations are not diagnosed", withExceptions = AssertionError.class)
+  void undiagnosedSchedulesKeepTheInvariants() {
+    LongStream.of(
+            3_503_498, 3_511_295, 3_511_707, 3_512_751, 3_527_077, 3_541_195, 3_542_466, 3_544_743,
+            3_561_181, 3_562_552, 3_564_084, 3_567_547, 3_568_453, 3_575_374, 3_576_182, 3_584_174,
+            3_587_775, 3_588_293)
+        .forEach(RunSimulationTest::assertNoVariedViolation);
   }
 
   /** Random schedules reach some of these combinations only once in tens of thousands. */
