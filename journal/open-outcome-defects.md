@@ -48,6 +48,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 
 | Defect | Test |
 |---|---|
+| If the coordinator and all worker machines are lost, the successor waits `timeouts.startup` for workers, which delays even the verdict of a proven anomaly. | `AnnouncedAnomalyScenarioTest.successorDoesNotAwaitWorkersWhoseMachinesAreLost` |
 | In 18 of 100,000 simulated runs with failures of the harness, the result or its timing was not the expected one. Four failed `convergence` for a node that may be correct. None is diagnosed. | `RunSimulationTest.undiagnosedSchedulesKeepTheInvariants` |
 
 ## Suspected, and without a test

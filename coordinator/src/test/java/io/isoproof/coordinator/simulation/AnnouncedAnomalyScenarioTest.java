@@ -7,9 +7,37 @@ import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinator, the checkers and all workers are lost after an anomaly has been proven. */
 class AnnouncedAnomalyScenarioTest {
+  @Test
+  @ExpectedToFail(
+      value = "the successor awaits workers for timeouts.startup",
+      withExceptions = AssertionError.class)
+  void successorDoesNotAwaitWorkersWhoseMachinesAreLost() {
+    Simulator simulator = new Simulator(1);
+    try (SimulatedFleet fleet =
+        new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, true)) {
+      SimulatedRun run =
+          new SimulatedRun(
+              fleet,
+              SimulatedRun.createConfiguration(1, 60, 2, ScheduleOptions.NONE),
+              DatabaseDefect.ANOMALY);
+      run.scheduleInPhase(
+          RunPhase.RUNNING,
+          55_000,
+          () ->
+              List.of("coordinator-1", "worker-1", "worker-2")
+                  .forEach(name -> fleet.getMachine(name).cutPower()));
+
+      run.awaitEnd();
+
+      assertThat(run.getStartMillis(RunPhase.HEALING) - run.getStartMillis(RunPhase.RUNNING))
+          .isLessThan(120_000);
+    }
+  }
+
   @Test
   void successorSealsAlthoughItCannotSweepAndItsCheckersAreBehind() {
     Simulator simulator = new Simulator(1);
