@@ -9,11 +9,11 @@
 **Fix.**
 
 - `TimelineCoverage` finds the transactions that some recorder's clock bounds much better than the timeline does. That clock alone is then a supplementary timeline, for the blocks of that period.
-- The final check searches the same dependency graph once for each, and only from the pages whose first search reached those blocks. Times of different timelines are never compared. The evidence is a chain of two samples, so no format or verifier changed.
+- The final check searches the dependency graph again [with all of them](BUG-cycle-across-timelines-passes.md), and only from the pages whose first search reached those blocks. Times of different timelines are never compared. The evidence is a chain of two samples, so no format or verifier changed.
 - The widest clock-skew bound includes the greatest uncertainty of a transaction on the main timeline.
 
 **Cost.** The final check decodes the times of each block again in which a stream lacked samples for 200 ms, and those of each supplementary timeline. A check without real-time order omits the uncertainty from its bound (`SkewBoundTest`): while it decoded the times only for that, a cold check of 360 million transactions took 19.8 s instead of 17.1 s.
 
-**Remaining limits.** Two processes without a common recorder are unordered, which the bound shows. A cycle is not found if it needs edges of two timelines (`provesACycleWithARealtimeEdgeOnEachSide`, expected to fail): a search has one interval for each transaction, and such a cycle needs one for each clock. No fix was attempted. These anomalies are not announced during the run, and [an export](BUG-export-passes-without-the-order-of-its-run.md) only names them.
+**Remaining limits.** Two processes without a common recorder are unordered, which the bound shows. These anomalies are not announced during the run, and [an export](BUG-export-passes-without-the-order-of-its-run.md) only names them.
 
 **Test.** `PartitionedRunTest.provesAStaleReadOnTheMinoritySide`, `provesAStaleReadOfEachPairOfProcessesThatShareOneRecorder`, `uncertaintyCoversTheTimeInWhichTwoProcessesShareNoRecorder` and `decidesARunWithRandomPartitions`, which also passed 600 seeds, live and cold.

@@ -3,6 +3,7 @@ package io.isoproof.checker;
 import io.isoproof.checker.evidence.ProofFactory;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.checker.inference.finding.Finding;
@@ -27,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The stages of one check and their resources. A live check differs from a cold one only in running
@@ -93,18 +93,26 @@ final class CheckPipeline implements AutoCloseable {
             tuning.minDistantEdgeCount(),
             tuning.maxBatchSize());
     inference = new Inference(history, settings, graph, timeline, pool, storage);
-    search = new CycleSearch(graph, timeline, pool, policy.searchedTypes(), tuning.visitsPerPage());
-    collector = createCollector(search, timeline, null);
+    TimelineUnion timelines = new TimelineUnion(timeline);
+    search =
+        new CycleSearch(graph, timelines, pool, policy.searchedTypes(), tuning.visitsPerPage());
+    collector = createCollector(search, timelines, List.of());
   }
 
   private ProofCollector createCollector(
-      CycleSearch cycleSearch, Timeline timeline, @Nullable SupplementaryTimeline supplement) {
+      CycleSearch cycleSearch, TimelineUnion timelines, List<SupplementaryTimeline> supplements) {
     return new ProofCollector(
         policy,
         inference,
         cycleSearch,
         new ProofFactory(
-            history, supplement, inference, graph, timeline, pool, tuning.getWalkSegmentLength()));
+            history,
+            supplements,
+            inference,
+            graph,
+            timelines,
+            pool,
+            tuning.getWalkSegmentLength()));
   }
 
   /** Analyzes the remaining blocks and returns the result. */
@@ -159,33 +167,31 @@ final class CheckPipeline implements AutoCloseable {
     hasLinkedCommittedWriters = true;
     List<Finding> conflicts = inference.linkCommittedWriters();
     inference.publishGraph();
-    // The search of a supplementary timeline selects its pages by the results of this one.
+    // The search with supplementary timelines selects its pages by the results of this one.
     search.updatePages();
     cycleSearch.updateWriteCycles();
     return conflicts;
   }
 
-  /** Searches each supplementary timeline, while real-time order can still change a verdict. */
+  /** Searches all timelines together, if real-time order can still change a verdict. */
   private void addSupplementaryProofs(List<Proof> proofs) {
-    if (!AnomalyPolicy.hasRealtimeType(policy.selectDecisiveCycleTypes(proofs))) {
+    Set<AnomalyType> types = policy.selectDecisiveCycleTypes(proofs);
+    List<SupplementaryTimeline> supplements =
+        AnomalyPolicy.hasRealtimeType(types) ? history.listSupplementaryTimelines() : List.of();
+    if (supplements.isEmpty()) {
       return;
     }
-    for (SupplementaryTimeline supplement : history.listSupplementaryTimelines()) {
-      Set<AnomalyType> types = policy.selectDecisiveCycleTypes(proofs);
-      if (!AnomalyPolicy.hasRealtimeType(types)) {
-        return;
-      }
-      inference.visitTimeline(
-          supplement,
-          (timeline, timedPages) -> {
-            CycleSearch cycleSearch = search.createSearchOn(timeline, timedPages, types);
-            cycleSearch.updatePages();
-            // Only a key without one order has conflicts, and those have been collected.
-            var _ = linkCommittedWriters(cycleSearch);
-            proofs.addAll(
-                createCollector(cycleSearch, timeline, supplement).collectCycles(types::contains));
-          });
-    }
+    proofs.addAll(
+        inference.applyToTimelines(
+            supplements,
+            timelines -> {
+              CycleSearch cycleSearch = search.createSearchOn(timelines, types);
+              cycleSearch.updatePages();
+              // Only a key without one order has conflicts, and those have been collected.
+              var _ = linkCommittedWriters(cycleSearch);
+              return createCollector(cycleSearch, timelines, supplements)
+                  .collectCycles(types::contains);
+            }));
   }
 
   /** Returns why a garbage read has no proof. */

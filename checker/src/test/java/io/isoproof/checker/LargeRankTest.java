@@ -7,6 +7,7 @@ import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.PageBuilder;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleCandidate;
 import io.isoproof.checker.search.CycleSearch;
@@ -39,7 +40,8 @@ class LargeRankTest {
           new PageBuilder(graph, new PackedColumnWriter(new BumpAllocator(memory)), 1);
       graph.listChangedPages(0, graph.getPageCount()).forEach(builder::buildPage);
       CycleSearch search =
-          new CycleSearch(graph, new Timeline(graph), pool, Set.of(AnomalyType.G0), 100);
+          new CycleSearch(
+              graph, new TimelineUnion(new Timeline(graph)), pool, Set.of(AnomalyType.G0), 100);
 
       search.updatePages();
 

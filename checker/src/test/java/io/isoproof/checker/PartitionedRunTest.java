@@ -26,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stale reads during a partition of the worker processes and the recorders, which later heals. */
 class PartitionedRunTest {
@@ -220,7 +219,6 @@ class PartitionedRunTest {
 
   /** Each real-time edge has samples of one recorder, and no message orders the two sides. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void provesACycleWithARealtimeEdgeOnEachSide() {
     run.sampleClocks(2_000, "012", "012");
     run.sampleClocks(500, "0", "12");
@@ -233,6 +231,59 @@ class PartitionedRunTest {
     }
     run.sampleClocks(3_000, "0", "12");
     run.sampleClocks(5_000, "012", "012");
+    run.finishRun();
+
+    confirmFirstProof(Checker.check(history, ALL_MODELS));
+  }
+
+  /** Each side misses an append of the next side. Without the last such read, there is no cycle. */
+  @ParameterizedTest
+  @CsvSource({"2, 2", "2, 1", "3, 3", "3, 2", "5, 5", "5, 4"})
+  void cycleThroughAllSidesNeedsAStaleReadOnEach(int sideCount, int staleReadCount)
+      throws InterruptedException {
+    String[] partitioned =
+        IntStream.range(0, sideCount).mapToObj(Integer::toString).toArray(String[]::new);
+    String[] connected = new String[sideCount];
+    Arrays.fill(connected, String.join("", partitioned));
+    try (LiveCheck check = new LiveCheck(history, ALL_MODELS, MINIMAL_TUNING)) {
+      run.sampleClocks(2_000, connected);
+      run.sampleClocks(500, partitioned);
+      long[] keys = IntStream.range(0, sideCount).mapToLong(run::recordAppend).toArray();
+      run.sampleClocks(100, partitioned);
+      for (int side = 0; side < sideCount; side++) {
+        run.recordRead(side, keys[(side + 1) % sideCount], side < staleReadCount ? 0 : 1);
+        run.deliverBatch(side);
+        var _ = check.analyzeNewBlocks();
+      }
+      run.sampleClocks(3_000, partitioned);
+      run.sampleClocks(2_000, connected);
+      run.finishRun();
+
+      for (CheckResult result : List.of(check.awaitResult(), Checker.check(history, ALL_MODELS))) {
+        if (staleReadCount == sideCount) {
+          assertThat(confirmFirstProof(result).clockWitnesses()).hasSize(sideCount);
+        } else {
+          assertThat(result.verdict()).isEqualTo(Verdict.VALID);
+        }
+      }
+    }
+  }
+
+  /** The append has no end on the timeline, but the evidence of the first read orders it too. */
+  @Test
+  void provesAStaleReadOfAnAppendLongBeforeTheNextSampleOnTheTimeline() {
+    run.sampleClocks(2_000, "012", "012");
+    run.sampleClocks(500, "0", "12");
+    long key = run.recordAppend(0);
+    for (int step = 0; step < 150; step++) {
+      run.sampleClocks(1_000, "0", "12");
+      run.deliverBatch(0);
+      run.deliverBatch(1);
+    }
+    run.recordRead(0, key, 1);
+    run.sampleClocks(1_000, "012", "012");
+    run.recordRead(1, key, 0);
+    run.sampleClocks(1_000, "012", "012");
     run.finishRun();
 
     confirmFirstProof(Checker.check(history, ALL_MODELS));

@@ -34,6 +34,14 @@ public final class ProofAssembler {
    *     claim requires to have committed
    */
   public Proof assembleProof(Claim claim, LongFunction<CommitWitness> commitWitnessFinder) {
+    return assembleProof(claim, commitWitnessFinder, List.of());
+  }
+
+  /** As the other method. It prefers {@code knownWitnesses} to the history's clock evidence. */
+  public Proof assembleProof(
+      Claim claim,
+      LongFunction<CommitWitness> commitWitnessFinder,
+      List<ClockWitness> knownWitnesses) {
     List<Long> committedRanks = listCommittedRanks(claim);
     List<CommitWitness> commitWitnesses =
         committedRanks.stream()
@@ -49,7 +57,7 @@ public final class ProofAssembler {
         claim,
         quoted,
         commitWitnesses,
-        findClockWitnesses(claim, commitWitnesses));
+        findClockWitnesses(claim, commitWitnesses, knownWitnesses));
   }
 
   private static List<Long> listCommittedRanks(Claim claim) {
@@ -96,12 +104,17 @@ public final class ProofAssembler {
     };
   }
 
-  private List<ClockWitness> findClockWitnesses(Claim claim, List<CommitWitness> commitWitnesses) {
+  private List<ClockWitness> findClockWitnesses(
+      Claim claim, List<CommitWitness> commitWitnesses, List<ClockWitness> knownWitnesses) {
     List<ClockWitness> witnesses = new ArrayList<>();
     if (claim instanceof Claim.Cycle cycle) {
       for (Edge edge : cycle.edges()) {
         if (edge instanceof Edge.RealtimeOrder) {
-          addClockWitness(witnesses, edge.from(), edge.to());
+          knownWitnesses.stream()
+              .filter(witness -> witness.from() == edge.from() && witness.to() == edge.to())
+              .findFirst()
+              .ifPresentOrElse(
+                  witnesses::add, () -> addClockWitness(witnesses, edge.from(), edge.to()));
         }
       }
     } else if (claim instanceof Claim.LostWrite lostWrite) {

@@ -5,11 +5,16 @@ import io.isoproof.checker.evidence.LoadedTransaction.ObservedRead;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.inference.KeyView;
 import io.isoproof.checker.search.BreadthFirstSearch;
 import io.isoproof.checker.search.CycleAutomaton;
 import io.isoproof.checker.search.CycleTypes;
+import io.isoproof.history.ClockEvidence.MessageChain;
+import io.isoproof.history.ClockSample;
+import io.isoproof.history.Timing;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.ClockWitness;
 import io.isoproof.proof.Edge;
 import io.isoproof.proof.ReadReference;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,8 +23,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
@@ -28,28 +36,47 @@ import java.util.function.LongFunction;
 final class CycleMinimizer {
   private final TransactionCache history;
   private final DependencyGraph dependencyGraph;
-  private final Timeline timeline;
+  private final TimelineUnion timelines;
   private final LongFunction<KeyView> keyLoader;
 
   CycleMinimizer(
       TransactionCache history,
       DependencyGraph dependencyGraph,
-      Timeline timeline,
+      TimelineUnion timelines,
       LongFunction<KeyView> keyLoader) {
     this.dependencyGraph = dependencyGraph;
     this.history = history;
-    this.timeline = timeline;
+    this.timelines = timelines;
     this.keyLoader = keyLoader;
   }
 
   /**
    * Returns a minimal cycle within {@code walk}, with the narrowest type that its transactions
-   * allow.
+   * allow. The message chain of one edge can order members that have no times, and a verifier
+   * counts those edges too.
    */
   MinimalCycle minimizeWalk(List<LoadedTransaction> walk, AnomalyType widestType) {
+    Set<MessageChain> chains = new LinkedHashSet<>();
+    MinimalCycle cycle = minimizeWalk(walk, widestType, chains);
+    while (chains.addAll(listChains(cycle))) {
+      cycle = minimizeWalk(cycle.members(), widestType, chains);
+    }
+    return cycle;
+  }
+
+  private static List<MessageChain> listChains(MinimalCycle cycle) {
+    return cycle.listClockWitnesses().stream()
+        .map(ClockWitness::evidence)
+        .filter(MessageChain.class::isInstance)
+        .map(MessageChain.class::cast)
+        .toList();
+  }
+
+  private MinimalCycle minimizeWalk(
+      List<LoadedTransaction> walk, AnomalyType widestType, Set<MessageChain> chains) {
     List<LoadedTransaction> members = walk.stream().distinct().toList();
     List<ReadReference> conflictingReads = new ArrayList<>();
-    InducedSubgraph graph = buildGraph(members, conflictingReads);
+    InducedSubgraph graph = buildGraph(members, chains, conflictingReads);
     LongList cycle = findCycle(graph, members, widestType);
     if (cycle.isEmpty()) {
       throw new UnprovableClaimException(
@@ -61,7 +88,9 @@ final class CycleMinimizer {
     }
     if (cycle.size() < members.size()) {
       return minimizeWalk(
-          cycle.longStream().mapToObj(vertex -> members.get((int) vertex)).toList(), widestType);
+          cycle.longStream().mapToObj(vertex -> members.get((int) vertex)).toList(),
+          widestType,
+          chains);
     }
     for (AnomalyType type : CycleTypes.listIncludedTypes(widestType)) {
       LongList narrowerCycle = type == widestType ? LongList.of() : findCycle(graph, members, type);
@@ -77,7 +106,7 @@ final class CycleMinimizer {
    * {@code type}.
    */
   List<LoadedTransaction> shortenPath(List<LoadedTransaction> path, AnomalyType type) {
-    InducedSubgraph graph = buildGraph(path, new ArrayList<>());
+    InducedSubgraph graph = buildGraph(path, Set.of(), new ArrayList<>());
     BreadthFirstSearch.PredecessorSource source = graph.createSource(0, _ -> true);
     CycleAutomaton automaton = new CycleAutomaton(type);
     List<LoadedTransaction> remaining = new ArrayList<>();
@@ -99,8 +128,11 @@ final class CycleMinimizer {
   }
 
   private InducedSubgraph buildGraph(
-      List<LoadedTransaction> members, List<ReadReference> conflictingReads) {
+      List<LoadedTransaction> members,
+      Set<MessageChain> chains,
+      List<ReadReference> conflictingReads) {
     InducedSubgraph graph = new InducedSubgraph(members.size());
+    chains.forEach(chain -> addChainEdges(graph, members, chain));
     addOrderEdges(graph, members);
     forEachSharedKey(members, (key, users) -> addDataEdges(graph, key, users, conflictingReads));
     return graph;
@@ -126,19 +158,22 @@ final class CycleMinimizer {
 
   private void addOrderEdges(InducedSubgraph graph, List<LoadedTransaction> members) {
     Map<Long, List<Endpoint>> ranksByProcess = new HashMap<>();
-    List<Endpoint> intervals = new ArrayList<>();
+    Map<Integer, List<Endpoint>> intervalsByTimeline = new TreeMap<>();
     for (int vertex = 0; vertex < members.size(); vertex++) {
       LoadedTransaction member = members.get(vertex);
       long rank = member.getRank();
       ranksByProcess
           .computeIfAbsent(member.getRecorded().process(), _ -> new ArrayList<>())
           .add(new Endpoint(vertex, member.isOk() ? rank : InducedSubgraph.NO_SOURCE, rank));
-      if (timeline.isUsed()) {
-        intervals.add(
-            new Endpoint(
-                vertex,
-                member.isOk() ? timeline.getEnd(rank) : InducedSubgraph.NO_SOURCE,
-                timeline.getStart(rank)));
+      for (int index : timelines.getTimelineIndexes(dependencyGraph.getPageIndex(rank))) {
+        Timeline timeline = timelines.getTimelines().get(index);
+        intervalsByTimeline
+            .computeIfAbsent(index, _ -> new ArrayList<>())
+            .add(
+                new Endpoint(
+                    vertex,
+                    timeline.hasEnd(rank) ? timeline.getEnd(rank) : InducedSubgraph.NO_SOURCE,
+                    timeline.getStart(rank)));
       }
     }
     for (List<Endpoint> ranks : ranksByProcess.values()) {
@@ -149,12 +184,43 @@ final class CycleMinimizer {
               EdgeDraft.fromEdge(
                   new Edge.ProcessOrder(members.get(from).getRank(), members.get(to).getRank())));
     }
+    for (List<Endpoint> intervals : intervalsByTimeline.values()) {
+      graph.addRelation(
+          InducedSubgraph.REALTIME,
+          intervals,
+          (from, to) -> {
+            long source = members.get(from).getRank();
+            long target = members.get(to).getRank();
+            return EdgeDraft.fromClockEvidence(
+                source, target, history.findClockEvidence(source, target));
+          });
+    }
+  }
+
+  /** Adds the edges from the members that end before {@code chain} to those that start after it. */
+  private static void addChainEdges(
+      InducedSubgraph graph, List<LoadedTransaction> members, MessageChain chain) {
+    ClockSample first = chain.samples().getFirst();
+    ClockSample last = chain.samples().getLast();
+    List<Endpoint> endpoints = new ArrayList<>();
+    for (int vertex = 0; vertex < members.size(); vertex++) {
+      Timing timing = members.get(vertex).getRecorded().timing();
+      boolean isSource =
+          members.get(vertex).isOk()
+              && timing.stream() == first.stream()
+              && timing.endStamp() < first.sendStamp();
+      boolean isTarget =
+          timing.stream() == last.stream() && last.receiveStamp() < timing.startStamp();
+      if (isSource || isTarget) {
+        endpoints.add(new Endpoint(vertex, isSource ? 0 : 1, isTarget ? 1 : 0));
+      }
+    }
     graph.addRelation(
         InducedSubgraph.REALTIME,
-        intervals,
+        endpoints,
         (from, to) ->
-            EdgeDraft.fromEdge(
-                new Edge.RealtimeOrder(members.get(from).getRank(), members.get(to).getRank())));
+            EdgeDraft.fromClockEvidence(
+                members.get(from).getRank(), members.get(to).getRank(), Optional.of(chain)));
   }
 
   /** Passes each key on which two members can conflict, in order, with its users by vertex. */

@@ -1,6 +1,7 @@
 package io.isoproof.checker.evidence;
 
 import io.isoproof.proof.Claim;
+import io.isoproof.proof.ClockWitness;
 import io.isoproof.proof.Edge;
 import io.isoproof.proof.ReadReference;
 import java.util.ArrayList;
@@ -21,6 +22,10 @@ record MinimalCycle(
         edges, -edges.indexOf(Collections.min(edges, Comparator.comparingLong(Edge::from))));
     preferPlainAntiDependency(edges);
     return new Claim.Cycle(edges, conflictingReads);
+  }
+
+  List<ClockWitness> listClockWitnesses() {
+    return drafts.stream().flatMap(draft -> draft.clockWitness().stream()).toList();
   }
 
   /** A G-single cycle reads better with its one rw edge than with none. */

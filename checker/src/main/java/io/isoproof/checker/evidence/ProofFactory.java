@@ -1,7 +1,7 @@
 package io.isoproof.checker.evidence;
 
 import io.isoproof.checker.graph.DependencyGraph;
-import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.parallel.WorkerPool;
@@ -9,6 +9,7 @@ import io.isoproof.checker.search.CycleCandidate;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.SupplementaryTimeline;
 import io.isoproof.proof.Claim;
+import io.isoproof.proof.ClockWitness;
 import io.isoproof.proof.CommitWitness;
 import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.Proof;
@@ -21,13 +22,12 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Builds and verifies proofs in parallel. The pipeline's thread owns an instance. */
 public final class ProofFactory {
   private final TransactionCache history;
   private final Inference inference;
-  private final Timeline timeline;
+  private final TimelineUnion timelines;
   private final WorkerPool pool;
   private final DependencyGraph graph;
   private final int segmentLength;
@@ -39,22 +39,21 @@ public final class ProofFactory {
   /**
    * Creates a factory.
    *
-   * @param supplement the source of the times in {@code timeline}, or null if that is {@code
-   *     history}
+   * @param supplements the sources of the supplementary times in {@code timelines}
    */
   public ProofFactory(
       HistorySource history,
-      @Nullable SupplementaryTimeline supplement,
+      List<SupplementaryTimeline> supplements,
       Inference inference,
       DependencyGraph graph,
-      Timeline timeline,
+      TimelineUnion timelines,
       WorkerPool pool,
       int segmentLength) {
     this.segmentLength = segmentLength;
     this.graph = graph;
-    this.history = new TransactionCache(history, inference, supplement);
+    this.history = new TransactionCache(history, inference, supplements);
     this.inference = inference;
-    this.timeline = timeline;
+    this.timelines = timelines;
     this.pool = pool;
     keys = new KeyCache(inference);
     assembler = new ProofAssembler(this.history);
@@ -104,7 +103,9 @@ public final class ProofFactory {
     history.preloadRanks(
         pool.mapInputs(cycles, this::listWitnesses).stream().flatMapToLong(LongList::longStream),
         pool);
-    return pool.mapInputs(cycles, (worker, cycle) -> proveClaim(worker, cycle.createClaim()));
+    return pool.mapInputs(
+        cycles,
+        (worker, cycle) -> proveClaim(worker, cycle.createClaim(), cycle.listClockWitnesses()));
   }
 
   /**
@@ -128,7 +129,8 @@ public final class ProofFactory {
         (worker, loss) ->
             assembleProof(
                 new DirectClaims(history, loss.finding()).createClaim(),
-                writer -> createWitnessFinder(worker).findWitnessIn(writer, loss.witness())));
+                writer -> createWitnessFinder(worker).findWitnessIn(writer, loss.witness()),
+                List.of()));
   }
 
   private List<Proof> tryProveCycle(CycleCandidate candidate) {
@@ -165,7 +167,7 @@ public final class ProofFactory {
   }
 
   private CycleMinimizer createMinimizer(int workerIndex) {
-    return new CycleMinimizer(history, graph, timeline, keys.createLoader(workerIndex));
+    return new CycleMinimizer(history, graph, timelines, keys.createLoader(workerIndex));
   }
 
   private CommitWitnessFinder createWitnessFinder(int workerIndex) {
@@ -191,16 +193,24 @@ public final class ProofFactory {
   }
 
   private Proof proveClaim(int workerIndex, Claim claim) {
+    return proveClaim(workerIndex, claim, List.of());
+  }
+
+  private Proof proveClaim(int workerIndex, Claim claim, List<ClockWitness> clockWitnesses) {
     CommitWitnessFinder finder = createWitnessFinder(workerIndex);
     // The sweep's transactions are large. As witnesses, they make these claims hold with dirty
     // reads.
     boolean prefersSweep =
         !claim.classifyAnomaly().isCycle() || claim.classifyAnomaly().isWriteCycle();
-    return assembleProof(claim, rank -> finder.findWitness(rank, prefersSweep));
+    return assembleProof(claim, rank -> finder.findWitness(rank, prefersSweep), clockWitnesses);
   }
 
-  private Proof assembleProof(Claim claim, LongFunction<Optional<CommitWitness>> witnesses) {
-    Proof proof = assembler.assembleProof(claim, rank -> witnesses.apply(rank).orElseThrow());
+  private Proof assembleProof(
+      Claim claim,
+      LongFunction<Optional<CommitWitness>> witnesses,
+      List<ClockWitness> clockWitnesses) {
+    Proof proof =
+        assembler.assembleProof(claim, rank -> witnesses.apply(rank).orElseThrow(), clockWitnesses);
 
     try {
       ProofVerifier.verifyProof(proof);

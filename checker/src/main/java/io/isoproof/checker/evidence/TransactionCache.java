@@ -21,7 +21,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A view of a history that remembers the transactions that proofs need, because fetching one
@@ -30,13 +29,13 @@ import org.jspecify.annotations.Nullable;
 final class TransactionCache implements HistorySource {
   private final HistorySource history;
   private final Inference inference;
-  private final @Nullable SupplementaryTimeline supplement;
+  private final List<SupplementaryTimeline> supplements;
   private final Queue<TransactionBlock> idleBuffers = new ConcurrentLinkedQueue<>();
   private final Map<Long, LoadedTransaction> transactions = new ConcurrentHashMap<>();
 
   TransactionCache(
-      HistorySource history, Inference inference, @Nullable SupplementaryTimeline supplement) {
-    this.supplement = supplement;
+      HistorySource history, Inference inference, List<SupplementaryTimeline> supplements) {
+    this.supplements = supplements;
     this.inference = inference;
     this.history = history;
   }
@@ -129,9 +128,15 @@ final class TransactionCache implements HistorySource {
 
   @Override
   public Optional<ClockEvidence> findClockEvidence(long earlierRank, long laterRank) {
-    return supplement == null
-        ? history.findClockEvidence(earlierRank, laterRank)
-        : supplement.findClockEvidence(earlierRank, laterRank);
+    return history
+        .findClockEvidence(earlierRank, laterRank)
+        .or(
+            () ->
+                supplements.stream()
+                    .filter(each -> each.getBlockIndexes().get(history.findBlockIndex(earlierRank)))
+                    .filter(each -> each.getBlockIndexes().get(history.findBlockIndex(laterRank)))
+                    .flatMap(each -> each.findClockEvidence(earlierRank, laterRank).stream())
+                    .findFirst());
   }
 
   @Override

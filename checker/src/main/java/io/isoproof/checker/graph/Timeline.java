@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,6 +149,16 @@ public final class Timeline {
     int row = graph.getRow(rank);
     return getValue(getPage(graph.getPageIndex(rank)).okMasks(), row / TimePage.GROUP_SIZE, 0)
         >>> (row % TimePage.GROUP_SIZE);
+  }
+
+  /** Returns whether {@code rank} is an ok transaction with times, so that it has an end. */
+  public boolean hasEnd(long rank) {
+    return (getOkMask(rank) & 1) != 0;
+  }
+
+  /** Returns the ascending indexes of the pages that have rows. */
+  int[] listTimedPages() {
+    return IntStream.range(0, slots.size()).filter(page -> slots.get(page).rowCount > 0).toArray();
   }
 
   /** Returns false if the check needs no real-time order, so that no block is added. */

@@ -6,6 +6,7 @@ import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.PageBuilder;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.inference.archive.ArchiveAllocators;
 import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.inference.finding.FindingSampler;
@@ -43,6 +44,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -262,10 +264,18 @@ public final class Inference {
   }
 
   /**
-   * Loads the times of {@code supplement}, for a finished and published history, and frees them
-   * after {@code action}. It receives the indexes of the pages that have times too.
+   * Loads the times of {@code supplements}, for a finished and published history, and returns the
+   * result of {@code action} for their union with the main timeline. It then frees those times.
    */
-  public void visitTimeline(SupplementaryTimeline supplement, BiConsumer<Timeline, BitSet> action) {
+  public <T> T applyToTimelines(
+      List<SupplementaryTimeline> supplements, Function<TimelineUnion, T> action) {
+    List<Timeline> loaded = supplements.stream().map(this::loadTimeline).toList();
+    T result = action.apply(new TimelineUnion(timeline, loaded));
+    loaded.forEach(each -> each.releasePages(workers.get(0).timePageBuilder));
+    return result;
+  }
+
+  private Timeline loadTimeline(SupplementaryTimeline supplement) {
     Timeline loaded = new Timeline(graph);
     loaded.growTo(getAnalyzedCount());
     BitSet pageIndexes = new BitSet();
@@ -290,8 +300,7 @@ public final class Inference {
             .toList());
     pool.runTasks(blockTasks);
     loaded.publish(workers.get(0).timePageBuilder);
-    action.accept(loaded, pageIndexes);
-    loaded.releasePages(workers.get(0).timePageBuilder);
+    return loaded;
   }
 
   /** Returns the lowest rank in the final sweep, which must have begun. */

@@ -4,6 +4,7 @@ import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.CycleClass;
@@ -48,7 +49,7 @@ public final class AppendOrderSearch {
     cycleMembers.ensureCapacity((long) graph.getPageCount() << graph.getPageShift());
     CycleAutomaton anyCycle =
         new CycleAutomaton(AnomalyType.ofCycle(CycleClass.G2, type.getOrderScope()));
-    RootSelector roots = new RootSelector(graph, timeline);
+    RootSelector roots = new RootSelector(graph, new TimelineUnion(timeline));
     pool.mapInputs(
         IntStream.range(0, (int) Math.ceilDiv(graph.getTransactionCount(), graph.getPageSize()))
             .boxed()

@@ -2,6 +2,7 @@ package io.isoproof.checker.search;
 
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.parallel.WorkerLocal;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.proof.AnomalyType;
@@ -41,7 +42,11 @@ public final class CycleSearch {
   private static final int MAX_OTHER_PAGES = 24;
 
   private final DependencyGraph graph;
+  private final TimelineUnion timelines;
+
+  /** The main timeline, whose changes make results stale. */
   private final Timeline timeline;
+
   private final WorkerPool pool;
 
   private final List<AnomalyType> searchedTypes;
@@ -65,23 +70,24 @@ public final class CycleSearch {
   /** Creates a search for {@code types}, which must contain each type that one of them includes. */
   public CycleSearch(
       DependencyGraph graph,
-      Timeline timeline,
+      TimelineUnion timelines,
       WorkerPool pool,
       Set<AnomalyType> types,
       long visitsPerPage) {
-    this(graph, timeline, pool, types, visitsPerPage, _ -> true);
+    this(graph, timelines, pool, types, visitsPerPage, _ -> true);
   }
 
   private CycleSearch(
       DependencyGraph graph,
-      Timeline timeline,
+      TimelineUnion timelines,
       WorkerPool pool,
       Set<AnomalyType> types,
       long visitsPerPage,
       IntPredicate pageFilter) {
     this.pageFilter = pageFilter;
     this.graph = graph;
-    this.timeline = timeline;
+    this.timelines = timelines;
+    timeline = timelines.getMainTimeline();
     this.pool = pool;
 
     this.visitsPerPage = visitsPerPage;
@@ -92,22 +98,23 @@ public final class CycleSearch {
             .distinct()
             .sorted()
             .toList();
-    reach = new IndeterminateReach(graph, timeline);
-    searches = new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timeline, reach));
+    reach = new IndeterminateReach(graph, timelines);
+    searches = new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timelines, reach));
     groupSearch = new GroupSearch(graph, timeline, pool, searches);
   }
 
   /**
-   * Creates a search for some of this one's {@code types} on {@code otherTimeline}, which has times
-   * only in {@code timedPages}. It skips the pages whose own search has ruled out those types
-   * without reaching a timed page, because their cycles can have none of its real-time edges.
+   * Creates a search for some of this one's {@code types} on {@code union}, which adds
+   * supplementary timelines to its own. It skips the pages whose own search has ruled out those
+   * types without reaching a page with supplementary times, because their cycles can have no new
+   * edge.
    */
-  public CycleSearch createSearchOn(
-      Timeline otherTimeline, BitSet timedPages, Set<AnomalyType> types) {
+  public CycleSearch createSearchOn(TimelineUnion union, Set<AnomalyType> types) {
+    BitSet timedPages = union.selectSupplementedPages();
     List<AnomalyType> otherTypes = types.stream().map(CycleTypes::getSearchedType).toList();
     return new CycleSearch(
         graph,
-        otherTimeline,
+        union,
         pool,
         types,
         visitsPerPage,
@@ -352,7 +359,7 @@ public final class CycleSearch {
   }
 
   private ExampleFinder createFinder(int workerIndex) {
-    return new ExampleFinder(graph, timeline, searches.get(workerIndex));
+    return new ExampleFinder(graph, timelines, searches.get(workerIndex));
   }
 
   private static List<CycleCandidate> selectLongCycles(List<GroupSearch.Result> groupResults) {

@@ -9,7 +9,7 @@ import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.RankSet;
-import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.storage.Prefetcher;
 import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -54,10 +54,9 @@ final class DepthFirstSearch {
 
   private final DependencyGraph graph;
   private final RankSet indeterminateRanks;
-  private final Timeline timeline;
   private final IndeterminateReach reach;
   private final NodeMarks marks;
-  private final RealtimeCursor cursor;
+  private final RealtimePredecessors realtimePredecessors;
   private final RootSelector rootSelector;
   private final Prefetcher prefetcher = new Prefetcher();
   private final LongArrayList stack = new LongArrayList();
@@ -71,14 +70,13 @@ final class DepthFirstSearch {
   private long remainingVisits;
   private Status status = Status.ACYCLIC;
 
-  DepthFirstSearch(DependencyGraph graph, Timeline timeline, IndeterminateReach reach) {
+  DepthFirstSearch(DependencyGraph graph, TimelineUnion timelines, IndeterminateReach reach) {
     this.reach = reach;
     this.graph = graph;
-    this.timeline = timeline;
     indeterminateRanks = graph.getIndeterminateRanks();
     marks = new NodeMarks(graph);
-    cursor = new RealtimeCursor(graph, timeline, marks);
-    rootSelector = new RootSelector(graph, timeline);
+    realtimePredecessors = new RealtimePredecessors(graph, timelines, marks);
+    rootSelector = new RootSelector(graph, timelines);
   }
 
   /** Searches ascending {@code pageIndexes}, visiting at most {@code visitBudget} nodes. */
@@ -102,7 +100,7 @@ final class DepthFirstSearch {
     minExcludedVertex = graph.getPage(pageIndexes.getInt(0)).getBaseVertex();
     stack.clear();
     marks.clear();
-    cursor.reset();
+    realtimePredecessors.reset();
     indeterminateOnly = false;
     usesRealtime = automaton.usesRealtime();
     LongList indeterminateRoots = new LongArrayList();
@@ -196,7 +194,7 @@ final class DepthFirstSearch {
   }
 
   private boolean visitRealtimePredecessor(long node) {
-    long predecessor = cursor.findPredecessor(timeline.getStart(getVertex(node)), root);
+    long predecessor = realtimePredecessors.findPredecessor(getVertex(node), root);
     if (predecessor == RealtimeCursor.NONE) {
       return true;
     }

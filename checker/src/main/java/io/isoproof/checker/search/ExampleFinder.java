@@ -1,7 +1,7 @@
 package io.isoproof.checker.search;
 
 import io.isoproof.checker.graph.DependencyGraph;
-import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.CycleClass;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -31,14 +31,14 @@ final class ExampleFinder {
   private static final int REALTIME_SETUP_VISITS = 512;
 
   private final DependencyGraph graph;
-  private final Timeline timeline;
+  private final TimelineUnion timelines;
   private final DepthFirstSearch depthFirst;
   private final BreadthFirstSearch breadthFirst = new BreadthFirstSearch();
   private long remainingVisits;
 
-  ExampleFinder(DependencyGraph graph, Timeline timeline, DepthFirstSearch depthFirst) {
+  ExampleFinder(DependencyGraph graph, TimelineUnion timelines, DepthFirstSearch depthFirst) {
     this.graph = graph;
-    this.timeline = timeline;
+    this.timelines = timelines;
     this.depthFirst = depthFirst;
   }
 
@@ -109,7 +109,7 @@ final class ExampleFinder {
           CycleAutomaton automaton = new CycleAutomaton(type);
           RankedSubgraph subgraph =
               RankedSubgraph.create(
-                  graph, timeline, depthFirst.getRoot(), automaton.usesRealtime() ? end - 1 : -1);
+                  graph, timelines, depthFirst.getRoot(), automaton.usesRealtime() ? end - 1 : -1);
           vertices.addAll(
               breadthFirst.findCycle(
                   createInducedSource(subgraph, vertex -> vertex < end),
@@ -146,7 +146,7 @@ final class ExampleFinder {
     long root = depthFirst.getRoot();
     return RankedSubgraph.create(
         graph,
-        timeline,
+        timelines,
         root,
         new CycleAutomaton(type).usesRealtime() ? root + realtimeWindow : -1);
   }

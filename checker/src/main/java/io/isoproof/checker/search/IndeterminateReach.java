@@ -3,6 +3,7 @@ package io.isoproof.checker.search;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.IndeterminateSources;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +21,7 @@ final class IndeterminateReach {
   private static final int MAX_ROUND_COUNT = 8;
 
   private final DependencyGraph graph;
-  private final Timeline timeline;
+  private final TimelineUnion timelines;
   private int[] lastPages = IntArrays.EMPTY_ARRAY;
   private int[] versions = IntArrays.EMPTY_ARRAY;
 
@@ -29,9 +30,9 @@ final class IndeterminateReach {
    */
   private record Link(int pageIndex, int fromPage, int toPage) {}
 
-  IndeterminateReach(DependencyGraph graph, Timeline timeline) {
+  IndeterminateReach(DependencyGraph graph, TimelineUnion timelines) {
     this.graph = graph;
-    this.timeline = timeline;
+    this.timelines = timelines;
   }
 
   /** Returns false if the indeterminate {@code vertex} is on no cycle that {@code root} owns. */
@@ -77,6 +78,13 @@ final class IndeterminateReach {
    * Returns the last page, from {@code pageIndex} on, that can have a real-time edge into that one.
    */
   private int findLastRealtimeSource(int pageIndex) {
+    return timelines.listTimelines(pageIndex).stream()
+        .mapToInt(timeline -> findLastSourceOn(timeline, pageIndex))
+        .max()
+        .orElseThrow();
+  }
+
+  private static int findLastSourceOn(Timeline timeline, int pageIndex) {
     long maxStart = timeline.getPage(pageIndex).maxStart();
     int lastPage = pageIndex;
     for (int step = 1; step > 0; ) {

@@ -3,55 +3,69 @@ package io.isoproof.checker.search;
 import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
 
 /**
  * The transactions from {@code minRank} on, and the indeterminate ones, for a breadth-first search.
  *
- * @param realtimeSources the ranks, by ascending end, whose real-time edges are included
- * @param realtimeEnds their ends
+ * @param realtimeSources by timeline index, the transactions whose real-time edges are included
  */
 record RankedSubgraph(
     DependencyGraph graph,
-    Timeline timeline,
+    TimelineUnion timelines,
     long minRank,
-    LongList realtimeSources,
-    LongList realtimeEnds) {
+    List<RealtimeSources> realtimeSources) {
+
+  /** Some ranks and their ends on one timeline, by ascending end. */
+  record RealtimeSources(LongArrayList ranks, LongArrayList ends) {}
 
   /** Returns the subgraph with the real-time edges from the ranks {@code [minRank, maxRank]}. */
   static RankedSubgraph create(
-      DependencyGraph graph, Timeline timeline, long minRank, long maxRank) {
-    LongArrayList ranks = new LongArrayList();
-    LongArrayList ends = new LongArrayList();
+      DependencyGraph graph, TimelineUnion timelines, long minRank, long maxRank) {
+    List<RealtimeSources> sources =
+        timelines.getTimelines().stream()
+            .map(_ -> new RealtimeSources(new LongArrayList(), new LongArrayList()))
+            .toList();
     for (long rank = minRank; rank <= maxRank && !graph.isAuxiliary(rank); rank++) {
-      if ((timeline.getOkMask(rank) & 1) != 0) {
-        ranks.add(rank);
-        ends.add(timeline.getEnd(rank));
+      for (int index : timelines.getTimelineIndexes(graph.getPageIndex(rank))) {
+        Timeline timeline = timelines.getTimelines().get(index);
+        if (timeline.hasEnd(rank)) {
+          sources.get(index).ranks().add(rank);
+          sources.get(index).ends().add(timeline.getEnd(rank));
+        }
       }
     }
-
-    LongArrays.quickSort(ends.elements(), ranks.elements(), 0, ranks.size());
-    return new RankedSubgraph(graph, timeline, minRank, ranks, ends);
+    for (RealtimeSources each : sources) {
+      LongArrays.quickSort(each.ends().elements(), each.ranks().elements(), 0, each.ends().size());
+    }
+    return new RankedSubgraph(graph, timelines, minRank, sources);
   }
 
   /**
-   * Returns the edges for one search. Each vertex's real-time predecessors are a prefix of {@code
-   * realtimeSources}, so the source omits those that it has listed before.
+   * Returns the edges for one search. Each vertex's predecessors on a timeline are a prefix of its
+   * {@code realtimeSources}, so the source omits those that it has listed before.
    */
   BreadthFirstSearch.PredecessorSource createSource() {
-    int[] listedCountsByState = new int[2];
+    int[][] listedCountsByState = new int[2][realtimeSources.size()];
     return (automaton, node, predecessors) -> {
       listStoredPredecessors(graph, minRank, automaton, node, predecessors);
       if (automaton.usesRealtime()) {
-        long start = timeline.getStart(CycleAutomaton.getVertex(node));
+        long vertex = CycleAutomaton.getVertex(node);
         int state = automaton.getStateAfterRealtime(CycleAutomaton.getState(node));
-        int index = listedCountsByState[state];
-        for (; index < realtimeEnds.size() && realtimeEnds.getLong(index) < start; index++) {
-          predecessors.add(CycleAutomaton.packNode(realtimeSources.getLong(index), state));
+        int[] listedCounts = listedCountsByState[state];
+        for (int timelineIndex : timelines.getTimelineIndexes(graph.getPageIndex(vertex))) {
+          long start = timelines.getTimelines().get(timelineIndex).getStart(vertex);
+          RealtimeSources sources = realtimeSources.get(timelineIndex);
+          int index = listedCounts[timelineIndex];
+          for (; index < sources.ends().size() && sources.ends().getLong(index) < start; index++) {
+            predecessors.add(CycleAutomaton.packNode(sources.ranks().getLong(index), state));
+          }
+          listedCounts[timelineIndex] = index;
         }
-        listedCountsByState[state] = index;
       }
     };
   }

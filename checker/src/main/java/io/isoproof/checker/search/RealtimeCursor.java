@@ -56,10 +56,11 @@ final class RealtimeCursor {
   }
 
   /**
-   * Returns an unfinished node from {@code minRank} on that ends before {@code start}, or {@link
-   * #NONE}. Between resets, {@code minRank} must not decrease.
+   * Returns an unfinished node from {@code minRank} on that ends before {@code vertex} starts, or
+   * {@link #NONE}. Between resets, {@code minRank} must not decrease.
    */
-  long findPredecessor(long start, long minRank) {
+  long findPredecessor(long vertex, long minRank) {
+    long start = timeline.getStart(vertex);
     if (nextRank <= minRank - groupSize) {
       groups.clear();
       moveToRank(minRank & -groupSize);

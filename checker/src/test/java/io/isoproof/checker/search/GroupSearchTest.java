@@ -7,6 +7,7 @@ import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.PageBuilder;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.parallel.WorkerLocal;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.storage.BumpAllocator;
@@ -33,7 +34,8 @@ class GroupSearchTest {
   private final DependencyGraph graph =
       new DependencyGraph(2, new MappedPageLimiter(0), new ReadAhead());
   private final Timeline timeline = new Timeline(graph);
-  private final IndeterminateReach reach = new IndeterminateReach(graph, timeline);
+  private final TimelineUnion timelines = new TimelineUnion(timeline);
+  private final IndeterminateReach reach = new IndeterminateReach(graph, timelines);
 
   @BeforeEach
   void createPath() {
@@ -50,7 +52,7 @@ class GroupSearchTest {
             graph,
             timeline,
             pool,
-            new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timeline, reach)));
+            new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timelines, reach)));
     GroupSearch.Result first = searchFirstPage(search);
 
     addEdge(80, 90);
@@ -65,7 +67,7 @@ class GroupSearchTest {
   void acyclicGroupRulesOutWriteCyclesUntilAnEdgeClosesOne() {
     CycleSearch search =
         new CycleSearch(
-            graph, timeline, pool, Set.of(AnomalyType.G0, AnomalyType.G1C), VISITS_PER_PAGE);
+            graph, timelines, pool, Set.of(AnomalyType.G0, AnomalyType.G1C), VISITS_PER_PAGE);
     search.updatePages();
     assertThat(search.mayHaveWriteCycles()).isFalse();
 

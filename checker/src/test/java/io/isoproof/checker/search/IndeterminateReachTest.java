@@ -7,6 +7,7 @@ import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.PageBuilder;
 import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.storage.BumpAllocator;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.PackedColumnWriter;
@@ -22,7 +23,8 @@ class IndeterminateReachTest {
   @AutoClose private final MemoryPool memory = new MemoryPool(1 << 20, Path.of("unused"));
   private final DependencyGraph graph =
       new DependencyGraph(2, new MappedPageLimiter(0), new ReadAhead());
-  private final IndeterminateReach reach = new IndeterminateReach(graph, new Timeline(graph));
+  private final IndeterminateReach reach =
+      new IndeterminateReach(graph, new TimelineUnion(new Timeline(graph)));
 
   @BeforeEach
   void createIndeterminatePath() {
