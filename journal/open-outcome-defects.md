@@ -41,7 +41,6 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 |---|---|
 | If one of three recorders loses its disk after another has moved, but before the replacement has heard from both peers, the majority is lost, even if the replaced machine returns intact. | `ReplacementCatchUpTest.usesTheReplacedDiskIfAPeerLosesItsOwnBeforeItAnswers` |
 | If every recorder that got a move is cut off within about 200 ms, and returns just as another coordinator moves a second recorder, the majority is lost although no disk is. | `ConcurrentMoveTest.majoritySurvivesTheMovesOfTwoCoordinators` |
-| An invalid run whose proofs never arrived is `unknown` after a `heal` that was killed, until another finishes its check. | `RunFilesTest.killedAttemptKeepsAnInvalidOutcome` |
 | If a fleet's only coordinator is cut off with a recorder for `timeouts.recorder-majority` while the workers go on, `heal` may count the duration only until that coordinator gave up. | `CutOffCoordinatorScenarioTest.durationIncludesTheWorkloadAfterTheCoordinatorGaveUp` |
 
 ## Rare combinations of failures
@@ -66,7 +65,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 - A report with a replaced worker's statuses is applied to its replacement. One run restarted a process twice.
 - A password of up to three characters is not redacted if a command has it unquoted before `,` or `&`.
 - `stop` in a dead coordinator's directory only warns until the standby has taken over. Without a root, it misses a cell under a replacement coordinator.
-- A run whose proofs never arrived still prints their directory, and does not advise `heal`. A local `heal --clean-up-only` needs the plugin's jar.
+- A local `heal --clean-up-only` needs the plugin's jar.
 - Machines without nodes that are lost in the last `timeouts.agent` before the results are not named in them.
 - `heal` of an unfinished local run of the second release once reported lost machines.
 

@@ -142,7 +142,7 @@ final class RunLauncher {
 
   static int superviseRun(RunFiles files, Map<String, String> localOptions)
       throws IOException, InterruptedException {
-    StatusBackup backup = StatusBackup.readStatus(files);
+    StatusBackup backup = StatusBackup.createBackup(files);
     RunOutcome attemptOutcome = new RunSupervisor(files, localOptions).superviseRun();
     RunOutcome outcome = backup.restoreAfterFailure(attemptOutcome);
     if (!outcome.equals(attemptOutcome)) {

@@ -44,10 +44,13 @@ record VerdictPhase(
     if (check.isPresent()) {
       timer.endPhase("check");
       timer.addToResults();
-      outcome =
-          new RunOutcome(
-              check.get().kind(),
-              check.get().summary().replace(check.get().directory(), directory.toString()));
+      String summary = check.get().summary().replace(check.get().directory(), directory.toString());
+      if (lacksProofs(check.get())) {
+        summary +=
+            "Proofs may be missing from %1$s/proofs. 'isoproof heal %1$s' repeats the check.%n"
+                .formatted(directory);
+      }
+      outcome = new RunOutcome(check.get().kind(), summary);
     } else {
       outcome =
           RunOutcome.createUnknown(

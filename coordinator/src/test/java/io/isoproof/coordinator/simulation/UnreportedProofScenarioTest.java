@@ -40,12 +40,14 @@ class UnreportedProofScenarioTest extends SweepScenario {
     fleet.machines.forEach(machine -> machine.finalCheckMillis = 1_000);
     run.scheduleInPhase(RunPhase.CHECKING, 0, () -> setDisksFull(true));
     awaitOutcome(Kind.INVALID);
+    assertThat(run.findOutcome().orElseThrow().summary()).contains("'isoproof heal ");
     setDisksFull(false);
 
     assertThat(run.healRun()).isTrue();
 
     awaitOutcome(Kind.INVALID);
     assertThat(run.needsHeal()).isFalse();
+    assertThat(run.findOutcome().orElseThrow().summary()).doesNotContain("'isoproof heal ");
   }
 
   @Test

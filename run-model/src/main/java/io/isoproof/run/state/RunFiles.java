@@ -39,6 +39,7 @@ public record RunFiles(Path directory) {
   private static final String MANIFEST_FILE = RunLayout.MANIFEST_FILE;
   private static final String RESULTS_FILE = "results.json";
   private static final String STATUS_FILE = "status.json";
+  private static final String STATUS_BACKUP_FILE = "status-backup.json";
   private static final String STOP_FILE = "stop-requested";
   private static final String FINISH_FILE = "finish-requested";
   private static final String EXIT_FILE = "standby-exit-requested";
@@ -141,14 +142,37 @@ public record RunFiles(Path directory) {
 
   /** Returns the latest status. It is not synced to disk, so a power loss can leave it empty. */
   public Optional<RunStatus> readStatus() throws IOException {
-    File file = directory.resolve(STATUS_FILE).toFile();
+    return readStatusFile(STATUS_FILE);
+  }
+
+  private Optional<RunStatus> readStatusFile(String name) throws IOException {
+    File file = directory.resolve(name).toFile();
     return file.length() == 0
         ? Optional.empty()
         : Optional.of(Json.MAPPER.readValue(file, RunStatus.class));
   }
 
+  /** Returns the latest outcome, or the backup's until an attempt has replaced it. */
   public Optional<RunOutcome> readOutcome() throws IOException {
-    return readStatus().map(RunStatus::outcome);
+    return readStatusOrBackup().map(RunStatus::outcome);
+  }
+
+  Optional<RunStatus> readStatusOrBackup() throws IOException {
+    Optional<RunStatus> status = readStatus();
+    boolean isFinal =
+        status
+            .map(RunStatus::outcome)
+            .filter(outcome -> outcome.kind() != RunOutcome.Kind.BAD_INPUT && !outcome.needsHeal())
+            .isPresent();
+    return isFinal ? status : readStatusFile(STATUS_BACKUP_FILE).or(() -> status);
+  }
+
+  void writeStatusBackup(RunStatus status) throws IOException {
+    replaceFile(STATUS_BACKUP_FILE, status, StandardOpenOption.SYNC);
+  }
+
+  void deleteStatusBackup() throws IOException {
+    Files.deleteIfExists(directory.resolve(STATUS_BACKUP_FILE));
   }
 
   /** Returns whether this cell was refused, or has an outcome that a heal cannot improve. */

@@ -9,9 +9,14 @@ import java.io.IOException;
  * anomaly, which a failed attempt must not erase.
  */
 public record StatusBackup(RunFiles files, RunStatus status) {
-  public static StatusBackup readStatus(RunFiles files) throws IOException {
-    return new StatusBackup(
-        files, files.readStatus().orElse(RunStatus.createIdle(files.readManifest(), null)));
+  /** An invalid outcome also gets a file, so that it survives an attempt that is killed. */
+  public static StatusBackup createBackup(RunFiles files) throws IOException {
+    RunStatus status =
+        files.readStatusOrBackup().orElse(RunStatus.createIdle(files.readManifest(), null));
+    if (status.outcome() != null && status.outcome().kind() == RunOutcome.Kind.INVALID) {
+      files.writeStatusBackup(status);
+    }
+    return new StatusBackup(files, status);
   }
 
   /**
@@ -20,11 +25,17 @@ public record StatusBackup(RunFiles files, RunStatus status) {
    * outcome}.
    */
   public RunOutcome restoreAfterFailure(RunOutcome outcome) throws IOException {
+    RunOutcome reportedOutcome = restoreStatus(outcome);
+    files.deleteStatusBackup();
+    return reportedOutcome;
+  }
+
+  private RunOutcome restoreStatus(RunOutcome outcome) throws IOException {
     RunOutcome earlier = status.outcome();
     if (earlier != null
         && earlier.kind() == RunOutcome.Kind.INVALID
         && outcome.kind() == RunOutcome.Kind.UNKNOWN
-        && files.needsHeal()) {
+        && (outcome.needsHeal() || files.needsHeal())) {
       files.writeStatus(status);
       return earlier;
     }

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunFilesTest {
   @TempDir Path parent;
@@ -56,7 +55,6 @@ class RunFilesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the backup is only in memory", withExceptions = AssertionError.class)
   void killedAttemptKeepsAnInvalidOutcome() throws IOException {
     RunFiles run = createRun("1", new Placement(List.of(), List.of()));
     Files.createFile(run.directory().resolve("workload-started"));
@@ -64,15 +62,25 @@ class RunFilesTest {
     endAttempt(run, invalid);
 
     // The killed attempt has written only its progress.
-    var _ = StatusBackup.readStatus(run);
+    var _ = StatusBackup.createBackup(run);
     run.writeStatus(RunStatus.createIdle(run.readManifest(), null));
 
+    assertThat(run.readOutcome()).contains(invalid);
+    assertThat(run.needsHeal()).isTrue();
     assertThat(endAttempt(run, RunOutcome.createUnknown("No checker finished.")))
         .isEqualTo(invalid);
+    assertThat(run.directory().resolve("status-backup.json")).doesNotExist();
+
+    // This attempt is killed after it has written its outcome.
+    var _ = StatusBackup.createBackup(run);
+    RunOutcome proven = new RunOutcome(RunOutcome.Kind.INVALID, "proofs", List.of("r1"));
+    run.writeStatus(RunStatus.createIdle(run.readManifest(), proven));
+
+    assertThat(run.readOutcome()).contains(proven);
   }
 
   private static RunOutcome endAttempt(RunFiles run, RunOutcome outcome) throws IOException {
-    StatusBackup backup = StatusBackup.readStatus(run);
+    StatusBackup backup = StatusBackup.createBackup(run);
     run.writeStatus(RunStatus.createIdle(run.readManifest(), outcome));
     return backup.restoreAfterFailure(outcome);
   }
