@@ -138,7 +138,7 @@ record AnomalyPolicy(
     return filter.test(forbiddenTypes) || forbiddenTypesByModel.values().stream().anyMatch(filter);
   }
 
-  private static boolean isWidestType(AnomalyType type, Set<AnomalyType> types) {
+  static boolean isWidestType(AnomalyType type, Set<AnomalyType> types) {
     return types.contains(type)
         && types.stream()
             .noneMatch(

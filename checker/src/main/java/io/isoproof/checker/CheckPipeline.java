@@ -122,7 +122,7 @@ final class CheckPipeline implements AutoCloseable {
     searchGraph();
     List<Gap> gaps = history.getGaps();
     List<Proof> proofs = collectFinalProofs(!gaps.isEmpty());
-    AppendOrderCheck appendOrder = new AppendOrderCheck(history, inference, graph, timeline, pool);
+    AppendOrderCheck appendOrder = new AppendOrderCheck(history, inference, graph, search, storage);
     return ResultFactory.createResult(
         options,
         policy,

@@ -27,7 +27,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CycleAnomalyTest {
   @ParameterizedTest
@@ -262,7 +261,6 @@ class CycleAnomalyTest {
 
   /** Each pair of appends to z has one permitted order, and the three orders form a G0 cycle. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void violationUnderEveryOrderOfThreeUnreadAppendsDoesNotPass() {
     CheckResult result =
         Checker.check(

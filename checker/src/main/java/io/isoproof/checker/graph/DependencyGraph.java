@@ -67,6 +67,17 @@ public final class DependencyGraph {
     return pages.get(pageIndex);
   }
 
+  /** Passes each published edge into {@code vertex} to {@code sink}, in an unspecified order. */
+  public void visitPredecessors(long vertex, EdgeSink sink) {
+    for (Adjacency adjacency : getPage(getPageIndex(vertex)).getParts()) {
+      int end = adjacency.getFirstEdge(getRow(vertex) + 1);
+      for (int index = adjacency.getFirstEdge(getRow(vertex)); index < end; index++) {
+        long edge = adjacency.edges().get(index);
+        sink.acceptEdge(Adjacency.getSource(edge, vertex), vertex, Adjacency.getKind(edge));
+      }
+    }
+  }
+
   /** A task that reads many pages calls this for each, as they may be in scratch files. */
   public void limitMappedPages() {
     pageLimiter.limitMappedPages();

@@ -1,134 +1,283 @@
 package io.isoproof.checker.search;
 
-import io.isoproof.checker.graph.Adjacency;
+import static io.isoproof.checker.search.CycleAutomaton.getVertex;
+import static io.isoproof.checker.search.EventSchedule.isStart;
+import static io.isoproof.checker.search.EventSchedule.packCommit;
+import static io.isoproof.checker.search.EventSchedule.packStart;
+
 import io.isoproof.checker.graph.DependencyGraph;
-import io.isoproof.checker.graph.RankSet;
-import io.isoproof.checker.graph.Timeline;
+import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.TimelineUnion;
-import io.isoproof.checker.parallel.WorkerPool;
+import io.isoproof.checker.search.WriterOrders.Order;
+import io.isoproof.checker.storage.RankMultimap;
+import io.isoproof.checker.storage.Storage;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.CycleClass;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds two transactions whose unread appends to one key close a cycle in either order. Deciding
- * all orders is NP-complete, so this tries only pairs, and only short paths of stored edges. Any
- * thread may use an instance.
+ * Searches for an order of the unread appends that gives no cycle of one type.
+ *
+ * <p>It schedules the commits in rank order, each after its predecessors, depth-first. Two writers
+ * of a key must not overlap, so where they would, the one that has started commits first. If that
+ * closes a cycle, {@link WriterOrders} reverses a decision and the schedule is undone up to it. For
+ * G-single, rw edges do not constrain the schedule, and {@link SingleCycleFinder} checks them.
+ *
+ * <p>The problem is NP-complete, so backtracking has a budget. One thread owns an instance.
  */
-public final class AppendOrderSearch {
-  /** A path may pass through ok transactions this far below the rank of its first writer. */
-  private static final int RANK_MARGIN = 64;
+public final class AppendOrderSearch implements AutoCloseable {
+  /** The initial and the greatest budget, in undone events and in visits that find cycles. */
+  private static final long MAX_BUDGET = 1 << 23;
 
-  /** The most edges that the search from one writer reads. */
-  private static final int EDGE_BUDGET = 1024;
+  /** What each rank adds to the budget when the search first reaches it. */
+  private static final long BUDGET_PER_RANK = 1 << 10;
 
-  /** The most later writers from which a path back to one writer is searched. */
-  private static final int MAX_PAIR_COUNT = 8;
+  private static final long NONE = RealtimeCursor.NONE;
+
+  /** In a stack entry, the lowest bit says that its event is on the path. */
+  private static final int ON_PATH_BIT = 1;
 
   private final DependencyGraph graph;
   private final CycleAutomaton automaton;
+  private final NodeMarks marks;
+  private final RealtimePredecessors realtimePredecessors;
+  private final EventSchedule schedule;
+  private final @Nullable SingleCycleFinder singleCycleFinder;
+  private final WriterOrders orders = new WriterOrders();
+  private final LongArrayList stack = new LongArrayList();
 
-  /** Includes the vertices of each short cycle, such as the two paths of a conflict. */
-  private final RankSet cycleMembers = new RankSet();
+  /** Every ok transaction with a lower rank has committed. */
+  private long root;
 
-  /** The ranks of two transactions that each have a path to the other. */
-  public record Conflict(long key, long firstWriter, long secondWriter) {}
+  private long undoneCount;
 
-  /** Creates a search for cycles of {@code type}, which is G-single or G-nonadjacent. */
+  /** The outcome of a search. */
+  public sealed interface Result {}
+
+  /** Some order gives no cycle. */
+  public record OrderExists() implements Result {}
+
+  /** The graph has a cycle that does not depend on the order. */
+  public record GraphIsCyclic() implements Result {}
+
+  /** Both orders of two writers give a cycle, in every order of the others. */
+  public record Conflict(long firstWriter, long secondWriter) implements Result {}
+
+  /** The budget ended while the search was at {@code rank}. */
+  public record Undecided(long rank) implements Result {}
+
+  /**
+   * Creates a search for {@code type}, which is G-single or G-nonadjacent.
+   *
+   * @param keysByWriter the keys to which each committed transaction has an unread append, if
+   *     another has one too
+   */
   public AppendOrderSearch(
-      DependencyGraph graph, Timeline timeline, WorkerPool pool, AnomalyType type) {
+      DependencyGraph graph,
+      TimelineUnion timelines,
+      RankMultimap keysByWriter,
+      AnomalyType type,
+      Storage storage) {
     this.graph = graph;
     automaton = new CycleAutomaton(type);
-    cycleMembers.ensureCapacity((long) graph.getPageCount() << graph.getPageShift());
-    CycleAutomaton anyCycle =
-        new CycleAutomaton(AnomalyType.ofCycle(CycleClass.G2, type.getOrderScope()));
-    RootSelector roots = new RootSelector(graph, new TimelineUnion(timeline));
-    pool.mapInputs(
-        IntStream.range(0, (int) Math.ceilDiv(graph.getTransactionCount(), graph.getPageSize()))
-            .boxed()
-            .toList(),
-        (_, pageIndex) ->
-            roots.visitRoots(pageIndex, anyCycle, root -> markCycleMembers(anyCycle, root)));
+    marks = new NodeMarks(graph);
+    marks.clear();
+    realtimePredecessors = new RealtimePredecessors(graph, timelines, marks);
+    realtimePredecessors.reset();
+    schedule = new EventSchedule(graph, keysByWriter, marks, storage);
+    singleCycleFinder =
+        type.getCycleClass() == CycleClass.G_SINGLE
+            ? new SingleCycleFinder(graph, timelines, automaton, schedule, storage)
+            : null;
   }
 
-  private boolean markCycleMembers(CycleAutomaton anyCycle, long root) {
-    LongSet ancestors = findAncestors(anyCycle, root, root);
-    if (ancestors.contains(root)) {
-      ancestors.forEach(cycleMembers::add);
-    }
-    return true;
-  }
-
-  /** Returns false if no key can have a conflict. */
-  public boolean hasCycle() {
-    return cycleMembers.countRanks() > 0;
-  }
-
-  /** Returns the first conflict among the ascending, distinct ranks {@code unreadWriters}. */
-  public Optional<Conflict> findConflict(long key, long[] unreadWriters) {
-    long[] writers = LongStream.of(unreadWriters).filter(cycleMembers::contains).toArray();
-    for (int index = 0; index < writers.length - 1; index++) {
-      long first = writers[index];
-      long minRank = first - RANK_MARGIN;
-      Optional<Conflict> conflict =
-          findAncestors(automaton, first, minRank)
-              .longStream()
-              .filter(rank -> rank > first && LongArrays.binarySearch(writers, rank) >= 0)
-              .sorted()
-              .limit(MAX_PAIR_COUNT)
-              .filter(second -> findAncestors(automaton, second, minRank).contains(first))
-              .mapToObj(second -> new Conflict(key, first, second))
-              .findFirst();
-      if (conflict.isPresent()) {
-        return conflict;
+  /** Runs the search, once. The result does not depend on the order of the stored edges. */
+  public Result findOrder() {
+    long maxRoot = 0;
+    long costLimit = MAX_BUDGET;
+    while (root < graph.getTransactionCount()) {
+      // An indeterminate transaction that has committed precedes the ok one that read its append.
+      LongList cycle =
+          graph.getIndeterminateRanks().contains(root) ? LongList.of() : scheduleRoot();
+      if (!cycle.isEmpty()) {
+        List<Order> cycleOrders = listOrders(cycle);
+        Optional<Order> reversed = orders.reverseLatestDecision(cycleOrders);
+        if (reversed.isEmpty()) {
+          return cycleOrders.isEmpty()
+              ? new GraphIsCyclic()
+              : createConflict(cycleOrders.getFirst());
+        }
+        undoStart(reversed.get().later);
+      } else if (++root > maxRoot) {
+        maxRoot = root;
+        costLimit = Math.min(costLimit + BUDGET_PER_RANK, computeCost() + MAX_BUDGET);
+      }
+      if (computeCost() > costLimit && root < graph.getTransactionCount()) {
+        return new Undecided(maxRoot);
       }
     }
-    return Optional.empty();
+    return new OrderExists();
+  }
+
+  @Override
+  public void close() {
+    schedule.close();
+    if (singleCycleFinder != null) {
+      singleCycleFinder.close();
+    }
+  }
+
+  private static Conflict createConflict(Order order) {
+    return new Conflict(Math.min(order.earlier, order.later), Math.max(order.earlier, order.later));
+  }
+
+  private long computeCost() {
+    return undoneCount
+        + orders.getVisitedReasonCount()
+        + (singleCycleFinder == null ? 0 : singleCycleFinder.getVisitCount());
+  }
+
+  /** Schedules the commit of the root, or returns the vertices of a cycle in edge order. */
+  private LongList scheduleRoot() {
+    pushEvent(packCommit(root));
+    while (!stack.isEmpty()) {
+      long event = stack.topLong() >>> 1;
+      if ((stack.topLong() & ON_PATH_BIT) == 0) {
+        stack.popLong();
+        if (marks.getMark(event) == NodeMarks.ON_PATH) {
+          return extractCycle(event);
+        }
+        if (!schedule.contains(event)) {
+          enterEvent(event);
+        }
+      } else if (!isStart(event) || !pushEvent(findAwaitedCommit(getVertex(event)))) {
+        if (singleCycleFinder != null && isStart(event)) {
+          LongList cycle = singleCycleFinder.findCycle(getVertex(event));
+          if (!cycle.isEmpty()) {
+            return cycle;
+          }
+        }
+        stack.popLong();
+        schedule.addEvent(event);
+      }
+    }
+    return LongList.of();
+  }
+
+  /** Returns false, and pushes nothing, for {@link #NONE} and for a scheduled event. */
+  private boolean pushEvent(long event) {
+    return event != NONE && !schedule.contains(event) && stack.add(event << 1);
+  }
+
+  /** Adds {@code event} to the path, and pushes its stored predecessors. */
+  private void enterEvent(long event) {
+    marks.setMark(event, NodeMarks.ON_PATH);
+    stack.add(event << 1 | ON_PATH_BIT);
+    int firstPushed = stack.size();
+    if (isStart(event)) {
+      graph.visitPredecessors(getVertex(event), this::pushStartPredecessor);
+    } else if (singleCycleFinder == null) {
+      graph.visitPredecessors(getVertex(event), this::pushCommitPredecessor);
+    }
+    if (!isStart(event)) {
+      pushEvent(packStart(getVertex(event)));
+    }
+    LongArrays.unstableSort(stack.elements(), firstPushed, stack.size());
+    LongArrays.reverse(stack.elements(), firstPushed, stack.size());
+  }
+
+  private void pushStartPredecessor(long source, long target, int kind) {
+    int state = automaton.getNextState(CycleAutomaton.RESTRICTED, kind);
+    if (state != CycleAutomaton.REJECTED) {
+      pushEvent(graph.isAuxiliary(target) ? packStart(source) : packCommit(source));
+    }
+  }
+
+  private void pushCommitPredecessor(long source, long target, int kind) {
+    if (kind == EdgeKind.READ_WRITE) {
+      pushEvent(packStart(source));
+    }
   }
 
   /**
-   * Returns vertices to which a ww edge from {@code writer} would close a cycle. The result does
-   * not depend on the order of the stored edges.
+   * Returns an unscheduled commit that must precede the start of {@code vertex} because of real
+   * time or of an unread append, or {@link #NONE}.
    */
-  private LongSet findAncestors(CycleAutomaton automaton, long writer, long minRank) {
-    LongSet ancestors = new LongOpenHashSet();
-    LongArrayList queue =
-        LongArrayList.of(CycleAutomaton.packNode(writer, CycleAutomaton.UNRESTRICTED));
-    LongSet queuedNodes = new LongOpenHashSet(queue);
-    int remainingEdges = EDGE_BUDGET;
-    for (int head = 0; head < queue.size(); head++) {
-      long node = queue.getLong(head);
-      int edgeCount = countEdges(CycleAutomaton.getVertex(node));
-      if (edgeCount <= remainingEdges) {
-        remainingEdges -= edgeCount;
-        LongArrayList predecessors = new LongArrayList();
-        RankedSubgraph.listStoredPredecessors(graph, minRank, automaton, node, predecessors);
-        predecessors.unstableSort(null);
-        for (int index = 0; index < predecessors.size(); index++) {
-          ancestors.add(CycleAutomaton.getVertex(predecessors.getLong(index)));
-          if (queuedNodes.add(predecessors.getLong(index))) {
-            queue.add(predecessors.getLong(index));
-          }
+  private long findAwaitedCommit(long vertex) {
+    long commit =
+        automaton.usesRealtime() ? realtimePredecessors.findPredecessor(vertex, root) : NONE;
+    if (commit != NONE) {
+      return commit;
+    }
+    for (Order order : orders.getOrdersBefore(vertex)) {
+      if (!schedule.contains(packCommit(order.earlier))) {
+        return packCommit(order.earlier);
+      }
+    }
+    for (long writer : schedule.listPreviousWriters(vertex)) {
+      if (!schedule.contains(packCommit(writer))) {
+        return packCommit(orders.addDecision(writer, vertex).earlier);
+      }
+    }
+    return NONE;
+  }
+
+  /** Returns the vertices on the path from its end back to {@code event}. */
+  private LongList extractCycle(long event) {
+    LongList vertices = new LongArrayList();
+    for (int index = stack.size() - 1; ; index--) {
+      long entry = stack.getLong(index);
+      if ((entry & ON_PATH_BIT) != 0) {
+        vertices.add(getVertex(entry >>> 1));
+        if (entry >>> 1 == event) {
+          return vertices;
         }
       }
     }
-    return ancestors;
   }
 
-  private int countEdges(long vertex) {
-    List<Adjacency> parts = graph.getPage(graph.getPageIndex(vertex)).getParts();
-    int row = graph.getRow(vertex);
-    int edgeCount = 0;
-    for (Adjacency part : parts) {
-      edgeCount += part.getFirstEdge(row + 1) - part.getFirstEdge(row);
+  /**
+   * Returns the orders between the consecutive vertices of {@code cycle}. A cycle in the schedule
+   * can have writers that never overlapped, whose order becomes a decision now.
+   */
+  private List<Order> listOrders(LongList cycle) {
+    List<Order> cycleOrders = new ArrayList<>();
+    for (int index = 0; index < cycle.size(); index++) {
+      long earlier = cycle.getLong(index);
+      long later = cycle.getLong((index + 1) % cycle.size());
+      Optional<Order> order = orders.findOrder(earlier, later);
+      if (order.isPresent()) {
+        cycleOrders.add(order.get());
+      } else if (schedule.contains(packCommit(earlier))
+          && schedule.listPreviousWriters(later).contains(earlier)) {
+        cycleOrders.add(orders.addDecision(earlier, later));
+      }
     }
-    return edgeCount;
+    return cycleOrders;
+  }
+
+  /** Empties the path, and removes the start of {@code writer} and all later events. */
+  private void undoStart(long writer) {
+    undoneCount += stack.size();
+    while (!stack.isEmpty()) {
+      long entry = stack.popLong();
+      if ((entry & ON_PATH_BIT) != 0) {
+        marks.clearMark(entry >>> 1);
+      }
+    }
+    while (schedule.contains(packStart(writer))) {
+      long event = schedule.removeLastEvent();
+      undoneCount++;
+      if (!isStart(event) && !graph.getIndeterminateRanks().contains(getVertex(event))) {
+        root = Math.min(root, getVertex(event));
+      }
+    }
+    realtimePredecessors.reset();
   }
 }

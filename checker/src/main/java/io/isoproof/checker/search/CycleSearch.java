@@ -126,6 +126,26 @@ public final class CycleSearch {
         });
   }
 
+  /**
+   * Returns whether a new search of each page, within its budget, shows that the graph for {@code
+   * type} is acyclic on {@code union}.
+   */
+  public boolean rulesOutCycles(TimelineUnion union, AnomalyType type) {
+    IndeterminateReach unionReach = new IndeterminateReach(graph, union);
+    unionReach.updateBounds();
+    WorkerLocal<DepthFirstSearch> unionSearches =
+        new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, union, unionReach));
+    return pool
+        .mapInputs(
+            IntStream.range(0, graph.getPageCount()).boxed().toList(),
+            (worker, page) ->
+                unionSearches
+                    .get(worker)
+                    .searchPages(type, IntList.of(page), visitsPerPage, _ -> false))
+        .stream()
+        .allMatch(DepthFirstSearch.Status.ACYCLIC::equals);
+  }
+
   /** Searches the pages that are new or that a change affects. */
   public void updatePages() {
     updatePages(_ -> false);

@@ -57,6 +57,12 @@ final class NodeMarks {
     pages[pageIndex][getByteIndex(node)] |= (byte) (mark << getShift(node));
   }
 
+  /** Makes a node that has a mark unvisited. */
+  void clearMark(long node) {
+    pages[graph.getPageIndex(CycleAutomaton.getVertex(node))][getByteIndex(node)] &=
+        (byte) ~(FINISHED << getShift(node));
+  }
+
   private int getByteIndex(long node) {
     return (int) (node >>> 2) & (byteCount - 1);
   }

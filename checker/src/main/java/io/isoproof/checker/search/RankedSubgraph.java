@@ -1,6 +1,5 @@
 package io.isoproof.checker.search;
 
-import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.graph.TimelineUnion;
@@ -52,7 +51,7 @@ record RankedSubgraph(
   BreadthFirstSearch.PredecessorSource createSource() {
     int[][] listedCountsByState = new int[2][realtimeSources.size()];
     return (automaton, node, predecessors) -> {
-      listStoredPredecessors(graph, minRank, automaton, node, predecessors);
+      listStoredPredecessors(automaton, node, predecessors);
       if (automaton.usesRealtime()) {
         long vertex = CycleAutomaton.getVertex(node);
         int state = automaton.getStateAfterRealtime(CycleAutomaton.getState(node));
@@ -70,26 +69,16 @@ record RankedSubgraph(
     };
   }
 
-  static void listStoredPredecessors(
-      DependencyGraph graph,
-      long minRank,
-      CycleAutomaton automaton,
-      long node,
-      LongList predecessors) {
-    long vertex = CycleAutomaton.getVertex(node);
-    int state = CycleAutomaton.getState(node);
-    for (Adjacency adjacency : graph.getPage(graph.getPageIndex(vertex)).getParts()) {
-      int end = adjacency.getFirstEdge(graph.getRow(vertex) + 1);
-      for (int index = adjacency.getFirstEdge(graph.getRow(vertex)); index < end; index++) {
-        long edge = adjacency.edges().get(index);
-        long source = Adjacency.getSource(edge, vertex);
-        int nextState = automaton.getNextState(state, Adjacency.getKind(edge));
-        if (nextState != CycleAutomaton.REJECTED
-            && !(automaton.requiresCertainCommits() && graph.mayHaveAborted(source))
-            && (source >= minRank || graph.getIndeterminateRanks().contains(source))) {
-          predecessors.add(CycleAutomaton.packNode(source, nextState));
-        }
-      }
-    }
+  private void listStoredPredecessors(CycleAutomaton automaton, long node, LongList predecessors) {
+    graph.visitPredecessors(
+        CycleAutomaton.getVertex(node),
+        (source, _, kind) -> {
+          int nextState = automaton.getNextState(CycleAutomaton.getState(node), kind);
+          if (nextState != CycleAutomaton.REJECTED
+              && !(automaton.requiresCertainCommits() && graph.mayHaveAborted(source))
+              && (source >= minRank || graph.getIndeterminateRanks().contains(source))) {
+            predecessors.add(CycleAutomaton.packNode(source, nextState));
+          }
+        });
   }
 }

@@ -100,6 +100,9 @@ final class OracleComparison {
         assertThat(violatedModels).as("false anomaly").doesNotContain(model);
       } else if (!violatedModels.contains(model)) {
         assertThat(isStatedLimit(oracle, model)).as("missed violation of %s", model).isTrue();
+        assertThat(result.modelVerdicts().get(model))
+            .as("missed violation of %s", model)
+            .isEqualTo(Verdict.UNKNOWN);
         addCount(model + " stated limit");
       }
     }
@@ -206,7 +209,7 @@ final class OracleComparison {
     addCount("variant with combined models");
   }
 
-  /** Only snapshot isolation depends on the order of unread appends. */
+  /** No proof can state that every order of the unread appends violates snapshot isolation. */
   private static boolean isStatedLimit(Oracle oracle, ConsistencyModel model) {
     return model.toString().endsWith("snapshot-isolation") && oracle.hasBlindUnreadAppends();
   }
