@@ -93,8 +93,8 @@ public final class AppendOrderSearch implements AutoCloseable {
     schedule = new EventSchedule(graph, keysByWriter, marks, storage);
     singleCycleFinder =
         type.getCycleClass() == CycleClass.G_SINGLE
-            ? new SingleCycleFinder(graph, timelines, automaton, schedule, storage)
-            : null;
+            ? new SingleCycleFinder(graph, timelines, automaton, schedule, orders, storage)
+ : null;
   }
 
   /** Runs the search, once. The result does not depend on the order of the stored edges. */
@@ -103,10 +103,10 @@ public final class AppendOrderSearch implements AutoCloseable {
     long costLimit = MAX_BUDGET;
     while (root < graph.getTransactionCount()) {
       // An indeterminate transaction that has committed precedes the ok one that read its append.
-      LongList cycle =
-          graph.getIndeterminateRanks().contains(root) ? LongList.of() : scheduleRoot();
-      if (!cycle.isEmpty()) {
-        List<Order> cycleOrders = listOrders(cycle);
+      Optional<List<Order>> cycle =
+          graph.getIndeterminateRanks().contains(root) ? Optional.empty() : scheduleRoot();
+      if (cycle.isPresent()) {
+        List<Order> cycleOrders = cycle.get();
         Optional<Order> reversed = orders.reverseLatestDecision(cycleOrders);
         if (reversed.isEmpty()) {
           return cycleOrders.isEmpty()
@@ -143,23 +143,23 @@ public final class AppendOrderSearch implements AutoCloseable {
         + (singleCycleFinder == null ? 0 : singleCycleFinder.getVisitCount());
   }
 
-  /** Schedules the commit of the root, or returns the vertices of a cycle in edge order. */
-  private LongList scheduleRoot() {
+  /** Schedules the commit of the root, or returns the orders on a forbidden cycle. */
+  private Optional<List<Order>> scheduleRoot() {
     pushEvent(packCommit(root));
     while (!stack.isEmpty()) {
       long event = stack.topLong() >>> 1;
       if ((stack.topLong() & ON_PATH_BIT) == 0) {
         stack.popLong();
         if (marks.getMark(event) == NodeMarks.ON_PATH) {
-          return extractCycle(event);
+          return Optional.of(listCycleOrders(event));
         }
         if (!schedule.contains(event)) {
           enterEvent(event);
         }
       } else if (!isStart(event) || !pushEvent(findAwaitedCommit(getVertex(event)))) {
         if (singleCycleFinder != null && isStart(event)) {
-          LongList cycle = singleCycleFinder.findCycle(getVertex(event));
-          if (!cycle.isEmpty()) {
+          Optional<List<Order>> cycle = singleCycleFinder.findCycle(getVertex(event));
+          if (cycle.isPresent()) {
             return cycle;
           }
         }
@@ -167,7 +167,7 @@ public final class AppendOrderSearch implements AutoCloseable {
         schedule.addEvent(event);
       }
     }
-    return LongList.of();
+    return Optional.empty();
   }
 
   /** Returns false, and pushes nothing, for {@link #NONE} and for a scheduled event. */
@@ -220,46 +220,31 @@ public final class AppendOrderSearch implements AutoCloseable {
         return packCommit(order.earlier);
       }
     }
-    for (long writer : schedule.listPreviousWriters(vertex)) {
-      if (!schedule.contains(packCommit(writer))) {
-        return packCommit(orders.addDecision(writer, vertex).earlier);
+    for (long key : schedule.listKeys(vertex)) {
+      long writer = schedule.getLastWriter(key);
+      if (writer != EventSchedule.NO_WRITER && !schedule.contains(packCommit(writer))) {
+        return packCommit(orders.findOrDecideOrder(writer, vertex).earlier);
       }
     }
     return NONE;
   }
 
-  /** Returns the vertices on the path from its end back to {@code event}. */
-  private LongList extractCycle(long event) {
-    LongList vertices = new LongArrayList();
-    for (int index = stack.size() - 1; ; index--) {
-      long entry = stack.getLong(index);
-      if ((entry & ON_PATH_BIT) != 0) {
-        vertices.add(getVertex(entry >>> 1));
-        if (entry >>> 1 == event) {
-          return vertices;
-        }
-      }
-    }
-  }
-
-  /**
-   * Returns the orders between the consecutive vertices of {@code cycle}. A cycle in the schedule
-   * can have writers that never overlapped, whose order becomes a decision now.
-   */
-  private List<Order> listOrders(LongList cycle) {
+  /** Returns the orders on the cycle that {@code event} closes at the end of the path. */
+  private List<Order> listCycleOrders(long event) {
     List<Order> cycleOrders = new ArrayList<>();
-    for (int index = 0; index < cycle.size(); index++) {
-      long earlier = cycle.getLong(index);
-      long later = cycle.getLong((index + 1) % cycle.size());
-      Optional<Order> order = orders.findOrder(earlier, later);
-      if (order.isPresent()) {
-        cycleOrders.add(order.get());
-      } else if (schedule.contains(packCommit(earlier))
-          && schedule.listPreviousWriters(later).contains(earlier)) {
-        cycleOrders.add(orders.addDecision(earlier, later));
+    long source = event;
+    for (int index = stack.size() - 1; ; index--) {
+      if ((stack.getLong(index) & ON_PATH_BIT) != 0) {
+        long target = stack.getLong(index) >>> 1;
+        if (isStart(target)) {
+          orders.findOrder(getVertex(source), getVertex(target)).ifPresent(cycleOrders::add);
+        }
+        if (target == event) {
+          return cycleOrders;
+        }
+        source = target;
       }
     }
-    return cycleOrders;
   }
 
   /** Empties the path, and removes the start of {@code writer} and all later events. */

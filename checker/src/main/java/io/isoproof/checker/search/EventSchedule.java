@@ -1,5 +1,6 @@
 package io.isoproof.checker.search;
 
+import java.util.Arrays;
 import static io.isoproof.checker.search.CycleAutomaton.RESTRICTED;
 import static io.isoproof.checker.search.CycleAutomaton.UNRESTRICTED;
 import static io.isoproof.checker.search.CycleAutomaton.getState;
@@ -20,7 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * an instance.
  */
 final class EventSchedule implements AutoCloseable {
-  private static final long NO_WRITER = -1;
+  static final long NO_WRITER = -1;
 
   /** Added to a stored writer, because a map cannot store 0. */
   private static final long WRITER_OFFSET = 2;
@@ -98,28 +99,25 @@ final class EventSchedule implements AutoCloseable {
     return event;
   }
 
-  /** Returns the writers that {@code writer} directly follows on a key, or would if it started. */
-  LongList listPreviousWriters(long writer) {
-    long[] keys = keysByWriter.listValues(writer);
-    LongList writers = new LongArrayList();
-    for (int index = 0; index < keys.length; index++) {
-      long previous =
-          contains(packStart(writer))
-              ? previousWriters.get(RankMultimap.packIndex(writer, index)) - WRITER_OFFSET
-              : getLastWriter(keys[index]);
-      if (previous != NO_WRITER) {
-        writers.add(previous);
-      }
-    }
-    return writers;
+  /** Returns the ascending keys on which the order of {@code writer} is unknown. */
+  long[] listKeys(long writer) {
+    return keysByWriter.listValues(writer);
+  }
+
+  /** Returns the last writer of {@code key} that has started, or {@link #NO_WRITER}. */
+  long getLastWriter(long key) {
+    return Math.max(NO_WRITER, lastWritersByKey.get(key) - WRITER_OFFSET);
+  }
+
+  /** Returns the writer that {@code writer} directly follows on {@code key}, or would if it started. */
+  long getPreviousWriter(long writer, long key) {
+    return contains(packStart(writer))
+        ? previousWriters.get(RankMultimap.packIndex(writer, Arrays.binarySearch(listKeys(writer), key))) - WRITER_OFFSET
+        : getLastWriter(key);
   }
 
   @Override
   public void close() {
     events.releaseMemory();
-  }
-
-  private long getLastWriter(long key) {
-    return Math.max(NO_WRITER, lastWritersByKey.get(key) - WRITER_OFFSET);
   }
 }

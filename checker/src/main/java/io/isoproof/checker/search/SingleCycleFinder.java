@@ -1,5 +1,14 @@
 package io.isoproof.checker.search;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import io.isoproof.checker.search.WriterOrders.Order;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import static io.isoproof.checker.search.CycleAutomaton.getVertex;
 import static io.isoproof.checker.search.EventSchedule.packStart;
 
@@ -25,7 +34,7 @@ final class SingleCycleFinder implements AutoCloseable {
   private final TimelineUnion timelines;
   private final CycleAutomaton automaton;
   private final EventSchedule schedule;
-  private final BreadthFirstSearch search = new BreadthFirstSearch();
+  private final WriterOrders orders;
   private final RankMultimap writersByReader;
 
   /** For each started transaction, the index of that event. */
@@ -38,11 +47,13 @@ final class SingleCycleFinder implements AutoCloseable {
       TimelineUnion timelines,
       CycleAutomaton automaton,
       EventSchedule schedule,
+ WriterOrders orders,
       Storage storage) {
     this.graph = graph;
     this.timelines = timelines;
     this.automaton = automaton;
     this.schedule = schedule;
+this.orders = orders;
     startIndexes = new OffHeapLongArray(storage, storage.bulkPool(), graph.getTransactionCount());
     writersByReader = new RankMultimap(storage);
     for (long vertex = 0; graph.getPageIndex(vertex) < graph.getPageCount(); vertex++) {
@@ -57,35 +68,91 @@ final class SingleCycleFinder implements AutoCloseable {
   }
 
   /**
-   * Returns the vertices of a cycle that begins with an rw edge from {@code reader}, in edge order,
-   * or an empty list. Call this just before the start of {@code reader} is scheduled.
+   * Returns the orders of a cycle with an rw edge from {@code reader}, which are as few as possible. Call this just before the start of {@code reader} is scheduled.
    */
-  LongList findCycle(long reader) {
+  Optional<List<Order>> findCycle(long reader) {
     startIndexes.set(reader, schedule.getSize());
     LongSet missedWriters = listMissedWriters(reader);
-    if (missedWriters.isEmpty()) {
-      return LongList.of();
+    return missedWriters.isEmpty() ? Optional.empty() : new PathSearch(missedWriters).findPathTo(reader);
+  }
+
+  /** A search backward from one reader, in levels that each take one more order. */
+  private final class PathSearch {
+    private final LongSet missedWriters;
+    private final long minIndex;
+    private final BreadthFirstSearch.PredecessorSource edges;
+    private final LongSet visited = new LongOpenHashSet();
+
+    /** For each key, the start index below which all its writers have been listed. */
+    private final Long2LongMap listedIndexesByKey = new Long2LongOpenHashMap();
+
+    private final List<Path> nextLevel = new ArrayList<>();
+
+    /** The reader, or an order from {@code source} to {@code target}, which reaches the source of {@code rest}. */
+    private record Path(long source, long target, @Nullable Path rest) {}
+
+    PathSearch(LongSet missedWriters) {
+      this.missedWriters = missedWriters;
+      minIndex = missedWriters.longStream().map(startIndexes::get).min().orElseThrow();
+      edges = createSubgraph(minIndex).createSource();
+      listedIndexesByKey.defaultReturnValue(minIndex);
     }
-    long minIndex = missedWriters.longStream().map(startIndexes::get).min().orElseThrow();
-    BreadthFirstSearch.PredecessorSource edges = createSubgraph(minIndex).createSource();
-    LongList cycle =
-        search.findCycle(
-            (_, node, predecessors) -> {
-              if (missedWriters.contains(getVertex(node))) {
-                predecessors.add(packStart(reader));
-                return;
-              }
-              edges.listPredecessors(automaton, node, predecessors);
-              for (long writer : schedule.listPreviousWriters(getVertex(node))) {
-                predecessors.add(packStart(writer));
-              }
-              predecessors.removeIf((long each) -> startIndexes.get(getVertex(each)) < minIndex);
-            },
-            automaton,
-            packStart(reader),
-            Integer.MAX_VALUE);
-    visitCount += search.getVisitCount();
-    return cycle;
+
+    Optional<List<Order>> findPathTo(long reader) {
+      nextLevel.add(new Path(reader, reader, null));
+      while (!nextLevel.isEmpty()) {
+        // The reversal of the earliest writer's order moves the later one furthest.
+        List<Path> level =
+            nextLevel.stream().sorted(Comparator.comparingLong(path -> startIndexes.get(path.source()))).toList();
+        nextLevel.clear();
+        for (Path path : level) {
+          if (reachesMissedWriter(path)) {
+            return Optional.of(listOrders(path));
+          }
+        }
+      }
+      return Optional.empty();
+    }
+
+    private boolean reachesMissedWriter(Path path) {
+      LongArrayList nodes = LongArrayList.of(packStart(path.source()));
+      while (!nodes.isEmpty()) {
+        long node = nodes.popLong();
+        long vertex = getVertex(node);
+        if (startIndexes.get(vertex) >= minIndex && visited.add(vertex)) {
+          if (missedWriters.contains(vertex)) {
+            return true;
+          }
+          visitCount++;
+          int firstListed = nodes.size();
+          edges.listPredecessors(automaton, node, nodes);
+          LongArrays.unstableSort(nodes.elements(), firstListed, nodes.size());
+          listEarlierWriters(vertex, path);
+        }
+      }
+      return false;
+    }
+
+    private void listEarlierWriters(long writer, Path rest) {
+      for (long key : schedule.listKeys(writer)) {
+        long listedIndex = listedIndexesByKey.get(key);
+        listedIndexesByKey.put(key, Math.max(listedIndex, startIndexes.get(writer)));
+        for (long earlier = schedule.getPreviousWriter(writer, key);
+            earlier != EventSchedule.NO_WRITER && startIndexes.get(earlier) >= listedIndex;
+            earlier = schedule.getPreviousWriter(earlier, key)) {
+          nextLevel.add(new Path(earlier, writer, rest));
+        }
+      }
+    }
+
+    /** Writers that never overlapped have no order yet, so theirs becomes a decision. */
+    private List<Order> listOrders(Path path) {
+      List<Order> pathOrders = new ArrayList<>();
+      for (Path step = path; step.rest() != null; step = step.rest()) {
+        pathOrders.add(orders.findOrDecideOrder(step.source(), step.target()));
+      }
+      return pathOrders;
+    }
   }
 
   /** Returns the cost of all searches so far. */

@@ -29,8 +29,8 @@ final class WriterOrders {
     /** The decisions that imply this order. A decision is its own only reason. */
     private final List<Order> reasons = new ArrayList<>(1);
 
-    /** The orders that have had this one as a reason. */
-    private final List<Order> dependents = new ArrayList<>(1);
+    /** The orders that have this one as a reason. */
+    private final Set<Order> dependents = new HashSet<>(2);
 
     private Order(long earlier, long later, long sequence) {
       this.earlier = earlier;
@@ -47,8 +47,12 @@ final class WriterOrders {
     return getOrdersBefore(later).stream().filter(order -> order.earlier == earlier).findFirst();
   }
 
-  /** Adds a decision for two writers that have no order. */
-  Order addDecision(long earlier, long later) {
+  /** Returns the order of two writers. If they have none, it becomes a decision. */
+  Order findOrDecideOrder(long earlier, long later) {
+    return findOrder(earlier, later).orElseGet(() -> addDecision(earlier, later));
+  }
+
+  private Order addDecision(long earlier, long later) {
     Order decision = new Order(earlier, later, decisionCount++);
     addOrder(decision, Set.of(decision));
     return decision;
