@@ -15,7 +15,6 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.CycleClass;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The problem is NP-complete, so backtracking has a budget. One thread owns an instance.
  */
 public final class AppendOrderSearch implements AutoCloseable {
-  /** The initial and the greatest budget, in undone events and in visits that find cycles. */
+  /** The initial and the greatest budget, in undone events and in repeated visits. */
   private static final long MAX_BUDGET = 1 << 23;
 
   /** What each rank adds to the budget when the search first reaches it. */
@@ -94,33 +93,37 @@ public final class AppendOrderSearch implements AutoCloseable {
     singleCycleFinder =
         type.getCycleClass() == CycleClass.G_SINGLE
             ? new SingleCycleFinder(graph, timelines, automaton, schedule, orders, storage)
- : null;
+            : null;
   }
 
   /** Runs the search, once. The result does not depend on the order of the stored edges. */
   public Result findOrder() {
     long maxRoot = 0;
-    long costLimit = MAX_BUDGET;
+    long budget = MAX_BUDGET;
     while (root < graph.getTransactionCount()) {
+      if (budget < 0) {
+        return new Undecided(maxRoot);
+      }
+      long previousCost = computeCost();
       // An indeterminate transaction that has committed precedes the ok one that read its append.
       Optional<List<Order>> cycle =
           graph.getIndeterminateRanks().contains(root) ? Optional.empty() : scheduleRoot();
       if (cycle.isPresent()) {
-        List<Order> cycleOrders = cycle.get();
-        Optional<Order> reversed = orders.reverseLatestDecision(cycleOrders);
+        Optional<Order> reversed = orders.reverseLatestDecision(cycle.get());
         if (reversed.isEmpty()) {
-          return cycleOrders.isEmpty()
+          return cycle.get().isEmpty()
               ? new GraphIsCyclic()
-              : createConflict(cycleOrders.getFirst());
+              : createConflict(cycle.get().getFirst());
         }
         undoStart(reversed.get().later);
-      } else if (++root > maxRoot) {
-        maxRoot = root;
-        costLimit = Math.min(costLimit + BUDGET_PER_RANK, computeCost() + MAX_BUDGET);
+      } else {
+        root++;
       }
-      if (computeCost() > costLimit && root < graph.getTransactionCount()) {
-        return new Undecided(maxRoot);
-      }
+      budget =
+          root > maxRoot
+              ? Math.min(budget + BUDGET_PER_RANK, MAX_BUDGET)
+              : budget - (computeCost() - previousCost);
+      maxRoot = Math.max(maxRoot, root);
     }
     return new OrderExists();
   }

@@ -1,6 +1,5 @@
 package io.isoproof.checker.search;
 
-import java.util.Arrays;
 import static io.isoproof.checker.search.CycleAutomaton.RESTRICTED;
 import static io.isoproof.checker.search.CycleAutomaton.UNRESTRICTED;
 import static io.isoproof.checker.search.CycleAutomaton.getState;
@@ -12,8 +11,7 @@ import io.isoproof.checker.storage.OffHeapLongArray;
 import io.isoproof.checker.storage.OffHeapLongMap;
 import io.isoproof.checker.storage.RankMultimap;
 import io.isoproof.checker.storage.Storage;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 
 /**
  * A sequence of the starts and commits of transactions, whose end can be undone. An event is a node
@@ -109,10 +107,14 @@ final class EventSchedule implements AutoCloseable {
     return Math.max(NO_WRITER, lastWritersByKey.get(key) - WRITER_OFFSET);
   }
 
-  /** Returns the writer that {@code writer} directly follows on {@code key}, or would if it started. */
+  /**
+   * Returns the writer that {@code writer} directly follows on {@code key}, or would if it started.
+   */
   long getPreviousWriter(long writer, long key) {
     return contains(packStart(writer))
-        ? previousWriters.get(RankMultimap.packIndex(writer, Arrays.binarySearch(listKeys(writer), key))) - WRITER_OFFSET
+        ? previousWriters.get(
+                RankMultimap.packIndex(writer, Arrays.binarySearch(listKeys(writer), key)))
+            - WRITER_OFFSET
         : getLastWriter(key);
   }
 

@@ -1,29 +1,29 @@
 package io.isoproof.checker.search;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import io.isoproof.checker.search.WriterOrders.Order;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 import static io.isoproof.checker.search.CycleAutomaton.getVertex;
 import static io.isoproof.checker.search.EventSchedule.packStart;
 
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.TimelineUnion;
+import io.isoproof.checker.search.WriterOrders.Order;
 import io.isoproof.checker.storage.OffHeapLongArray;
 import io.isoproof.checker.storage.RankMultimap;
 import io.isoproof.checker.storage.Storage;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the G-single cycles of a schedule that follows all edges but rw. Such a cycle is a path to
@@ -47,13 +47,13 @@ final class SingleCycleFinder implements AutoCloseable {
       TimelineUnion timelines,
       CycleAutomaton automaton,
       EventSchedule schedule,
- WriterOrders orders,
+      WriterOrders orders,
       Storage storage) {
     this.graph = graph;
     this.timelines = timelines;
     this.automaton = automaton;
     this.schedule = schedule;
-this.orders = orders;
+    this.orders = orders;
     startIndexes = new OffHeapLongArray(storage, storage.bulkPool(), graph.getTransactionCount());
     writersByReader = new RankMultimap(storage);
     for (long vertex = 0; graph.getPageIndex(vertex) < graph.getPageCount(); vertex++) {
@@ -68,12 +68,15 @@ this.orders = orders;
   }
 
   /**
-   * Returns the orders of a cycle with an rw edge from {@code reader}, which are as few as possible. Call this just before the start of {@code reader} is scheduled.
+   * Returns the orders of a cycle with an rw edge from {@code reader}, which are as few as
+   * possible. Call this just before the start of {@code reader} is scheduled.
    */
   Optional<List<Order>> findCycle(long reader) {
     startIndexes.set(reader, schedule.getSize());
     LongSet missedWriters = listMissedWriters(reader);
-    return missedWriters.isEmpty() ? Optional.empty() : new PathSearch(missedWriters).findPathTo(reader);
+    return missedWriters.isEmpty()
+        ? Optional.empty()
+        : new PathSearch(missedWriters).findPathTo(reader);
   }
 
   /** A search backward from one reader, in levels that each take one more order. */
@@ -88,7 +91,10 @@ this.orders = orders;
 
     private final List<Path> nextLevel = new ArrayList<>();
 
-    /** The reader, or an order from {@code source} to {@code target}, which reaches the source of {@code rest}. */
+    /**
+     * The reader, or an order from {@code source} to {@code target}, which reaches the source of
+     * {@code rest}.
+     */
     private record Path(long source, long target, @Nullable Path rest) {}
 
     PathSearch(LongSet missedWriters) {
@@ -103,7 +109,9 @@ this.orders = orders;
       while (!nextLevel.isEmpty()) {
         // The reversal of the earliest writer's order moves the later one furthest.
         List<Path> level =
-            nextLevel.stream().sorted(Comparator.comparingLong(path -> startIndexes.get(path.source()))).toList();
+            nextLevel.stream()
+                .sorted(Comparator.comparingLong(path -> startIndexes.get(path.source())))
+                .toList();
         nextLevel.clear();
         for (Path path : level) {
           if (reachesMissedWriter(path)) {

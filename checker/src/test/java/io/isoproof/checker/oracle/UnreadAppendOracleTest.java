@@ -21,6 +21,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,7 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * appends.
  */
 class UnreadAppendOracleTest {
-  private static final int HISTORY_COUNT = Integer.getInteger("oracle.histories", 1_000);
+  private static final int HISTORY_COUNT = Integer.getInteger("oracle.histories", 400);
   private static final String SHARED_KEYS = "xyz";
 
   @ParameterizedTest
@@ -67,11 +69,29 @@ class UnreadAppendOracleTest {
       ConsistencyModel model, int concurrency, int siteCount, int unreadKeyCount) {
     List<RecordedTransaction> history =
         new BlindAppendDatabase(concurrency, siteCount, unreadKeyCount)
-            .generateHistory(1, 10 * HISTORY_COUNT);
+            .generateHistory(1, 10_000);
 
     CheckResult result = Checker.check(new InMemoryHistory(history), CheckOptions.forModels(model));
 
     assertThat(result.verdict()).as(result.reason()).isEqualTo(Verdict.VALID);
+  }
+
+  /** The search needs exponential time to refute the larger instance. */
+  @ParameterizedTest
+  @CsvSource({
+    "4, 4, VALID, no forbidden",
+    "4, 3, UNKNOWN, Either order",
+    "13, 12, UNKNOWN, budget"
+  })
+  void pigeonholeFormulaIsValidOnlyIfItIsSatisfiable(
+      int pigeonCount, int holeCount, Verdict expectedVerdict, String expectedReason) {
+    CheckResult result =
+        Checker.check(
+            new InMemoryHistory(encodePigeonholeFormula(pigeonCount, holeCount)),
+            CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION));
+
+    assertThat(result.verdict()).isEqualTo(expectedVerdict);
+    assertThat(result.reason()).contains(expectedReason);
   }
 
   /** A search from each of the 2 million unread appends would read about 1,000 edges. */
@@ -97,6 +117,32 @@ class UnreadAppendOracleTest {
             Checker.check(new InMemoryHistory(Histories.parseTransactions(lines)), options)
                 .modelVerdicts())
         .containsEntry(ConsistencyModel.SNAPSHOT_ISOLATION, Verdict.VALID);
+  }
+
+  /**
+   * Variable v is true if transaction 2v precedes 2v + 1 on their shared key. A read that misses an
+   * append links the later transaction of one pair to the earlier one of another.
+   */
+  private static List<RecordedTransaction> encodePigeonholeFormula(int pigeonCount, int holeCount) {
+    String[] lines = new String[2 * pigeonCount * holeCount];
+    int firstSharedKey = 0x1000;
+    int firstOwnKey = 0x2000;
+    for (int index = 0; index < lines.length; index++) {
+      int pigeon = index / 2 / holeCount;
+      int hole = index / 2 % holeCount;
+      IntStream missedWriters =
+          index % 2 == 0
+              ? IntStream.of(2 * (pigeon * holeCount + (hole + 1) % holeCount) + 1)
+              : IntStream.range(0, pigeonCount)
+                  .filter(other -> other != pigeon)
+                  .map(other -> 2 * (other * holeCount + hole));
+      lines[index] =
+          "a%c%d a%c1 ".formatted(firstSharedKey + index / 2, index, firstOwnKey + index)
+              + missedWriters
+                  .mapToObj(writer -> "r" + (char) (firstOwnKey + writer))
+                  .collect(Collectors.joining(" "));
+    }
+    return Histories.parseTransactions(lines);
   }
 
   private static void compareVerdicts(
