@@ -6,11 +6,11 @@
 
 **Cause.** The checker adds only edges that hold in every execution, and the order of the two appends is unknown. Serializable models, and those up to `read-committed`, are exact, because any acyclic graph extends to an order of such appends. In a run with a final sweep, an unread append rules out `valid` unless it follows the sweep. So the defect affects Jepsen files and runs without a sweep.
 
-**Fix.** The violation is a case distinction with one cycle for each order, and a proof has one cycle. So the best verdict without a new proof format is `unknown`. A history without a sweep is now valid only if `AppendOrderSearch` finds a witness: a schedule of all starts and commits that follows every edge, in which no two unread appenders of a key overlap. It schedules in rank order, decides a pair only where it would overlap, and on a cycle reverses the latest decision that the cycle depends on. If none is left, every order violates the model. For G-single, the schedule ignores rw edges, and each reader is checked for a path from a writer that it missed. Backtracking has a linear budget, whose end gives `unknown`.
+**Fix.** The violation is a case distinction with one cycle for each order, and a proof has one cycle. So the best verdict without a new proof format is `unknown`. A history without a sweep is now valid only if `AppendOrderSearch` finds a witness: a schedule of all starts and commits that follows every edge, in which no two unread appenders of a key overlap. Only transactions on a cycle matter. It schedules them in rank order, decides a pair only where it would overlap, and on a cycle reverses the latest decision that the cycle depends on. If none is left, every order violates the model. For G-single, the schedule ignores rw edges, and each reader is checked for a path from a writer that it missed. Backtracking has a linear budget, whose end gives `unknown`.
 
 An earlier fix tried only pairs, within 1,024 edges. It missed three appends and pairs with many edges, and was slow on histories with many write skews.
 
-**Cost.** One more search for G2. If that finds a cycle, a visit of every key and a pass in one thread, with 16 bytes off-heap for each transaction. 30,000 transactions with many write skews and up to eight blind appends each took 2.1 s of CPU, against 21.9 s with the search of pairs, in one run each.
+**Cost.** One more search for G2. If that finds a cycle, a visit of every key and a pass in one thread over the transactions near cycles, with 16 bytes off-heap for each. 30,000 transactions with many write skews and up to eight blind appends each took 2.1 s of CPU, against 21.9 s with the search of pairs, in one run each.
 
 Generated correct histories of snapshot isolation were all valid, with 100,000 transactions, concurrency from 3 to 5,000, late replies and timeouts. Those with long forks are harder under `consistent-view`. With concurrency 100 and two sites, 50,000 transactions took up to 41 s.
 

@@ -22,8 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Rules out the verdict valid unless some order of the unread appends gives no forbidden cycle. No
@@ -39,8 +40,7 @@ final class AppendOrderCheck {
   private final DependencyGraph graph;
   private final CycleSearch cycleSearch;
   private final Storage storage;
-  private final Map<AnomalyType, Result> resultsByType = new EnumMap<>(AnomalyType.class);
-  private @Nullable RankMultimap keysByWriter;
+  private final Map<AnomalyType, Optional<String>> reasonsByType = new EnumMap<>(AnomalyType.class);
 
   /** Creates the check of a finished history. */
   AppendOrderCheck(
@@ -65,52 +65,60 @@ final class AppendOrderCheck {
     return types.stream()
         .filter(type -> type.isCycle() && ORDER_DEPENDENT_CLASSES.contains(type.getCycleClass()))
         .filter(type -> AnomalyPolicy.isWidestType(type, types))
-        .flatMap(
-            type ->
-                describeResult(resultsByType.computeIfAbsent(type, this::findOrder), type).stream())
+        .flatMap(type -> reasonsByType.computeIfAbsent(type, this::explainType).stream())
         .findFirst();
   }
 
-  private Result findOrder(AnomalyType type) {
+  /** Writers in different strongly connected components can take the order of those. */
+  private Optional<String> explainType(AnomalyType type) {
     OrderScope scope = type.getOrderScope();
     return inference.applyToTimelines(
         scope == OrderScope.REALTIME ? history.listSupplementaryTimelines() : List.of(),
-        timelines -> {
-          if (cycleSearch.rulesOutCycles(timelines, AnomalyType.ofCycle(CycleClass.G2, scope))
-              || loadKeysByWriter().isEmpty()) {
-            return new OrderExists();
+        timelines ->
+            cycleSearch
+                .findCycleMembers(timelines, AnomalyType.ofCycle(CycleClass.G2, scope))
+                .flatMap(isMember -> searchOrders(timelines, isMember, type)));
+  }
+
+  private Optional<String> searchOrders(
+      TimelineUnion timelines, LongPredicate isMember, AnomalyType type) {
+    RankMultimap keysByWriter = loadKeysByWriter(isMember);
+    if (keysByWriter.isEmpty()) {
+      return Optional.empty();
+    }
+    Function<AnomalyType, Result> orderFinder =
+        searchedType -> {
+          try (AppendOrderSearch search =
+              new AppendOrderSearch(
+                  graph, timelines, isMember, keysByWriter, searchedType, storage)) {
+            return search.findOrder();
           }
-          // An order without G-nonadjacent has no G-single, and is faster to find.
-          Result result =
-              runSearch(timelines, AnomalyType.ofCycle(CycleClass.G_NONADJACENT, scope));
-          return result instanceof OrderExists || type.getCycleClass() != CycleClass.G_SINGLE
-              ? result
-              : runSearch(timelines, type);
-        });
-  }
-
-  private Result runSearch(TimelineUnion timelines, AnomalyType type) {
-    try (AppendOrderSearch search =
-        new AppendOrderSearch(graph, timelines, loadKeysByWriter(), type, storage)) {
-      return search.findOrder();
+        };
+    // An order without G-nonadjacent has no G-single, and is faster to find.
+    Result result =
+        orderFinder.apply(AnomalyType.ofCycle(CycleClass.G_NONADJACENT, type.getOrderScope()));
+    if (type.getCycleClass() == CycleClass.G_SINGLE && !(result instanceof OrderExists)) {
+      result = orderFinder.apply(type);
     }
+    return describeResult(result, type, keysByWriter);
   }
 
-  private RankMultimap loadKeysByWriter() {
-    if (keysByWriter == null) {
-      RankMultimap loaded = new RankMultimap(storage);
-      inference.visitUnreadWriters(
-          (key, writers) -> {
-            synchronized (loaded) {
-              LongStream.of(writers).forEach(writer -> loaded.addValue(writer, key));
+  private RankMultimap loadKeysByWriter(LongPredicate isMember) {
+    RankMultimap keysByWriter = new RankMultimap(storage);
+    inference.visitUnreadWriters(
+        (key, writers) -> {
+          long[] members = LongStream.of(writers).filter(isMember).toArray();
+          if (members.length > 1) {
+            synchronized (keysByWriter) {
+              LongStream.of(members).forEach(writer -> keysByWriter.addValue(writer, key));
             }
-          });
-      keysByWriter = loaded;
-    }
+          }
+        });
     return keysByWriter;
   }
 
-  private Optional<String> describeResult(Result result, AnomalyType type) {
+  private Optional<String> describeResult(
+      Result result, AnomalyType type, RankMultimap keysByWriter) {
     return switch (result) {
       case OrderExists() -> Optional.empty();
       case GraphIsCyclic() ->
@@ -123,7 +131,7 @@ final class AppendOrderCheck {
                   .formatted(
                       history.getTransaction(first).id(),
                       history.getTransaction(second).id(),
-                      history.formatKey(findSharedKey(first, second)),
+                      history.formatKey(findSharedKey(keysByWriter, first, second)),
                       type));
       case Undecided(long rank) ->
           Optional.of(
@@ -133,9 +141,10 @@ final class AppendOrderCheck {
     };
   }
 
-  private long findSharedKey(long firstWriter, long secondWriter) {
-    long[] firstKeys = loadKeysByWriter().listValues(firstWriter);
-    return LongStream.of(loadKeysByWriter().listValues(secondWriter))
+  private static long findSharedKey(
+      RankMultimap keysByWriter, long firstWriter, long secondWriter) {
+    long[] firstKeys = keysByWriter.listValues(firstWriter);
+    return LongStream.of(keysByWriter.listValues(secondWriter))
         .filter(key -> Arrays.binarySearch(firstKeys, key) >= 0)
         .findFirst()
         .orElseThrow();

@@ -347,8 +347,8 @@ public final class Inference {
   }
 
   /**
-   * Passes to {@code visitor} each ordered key of a finished history whose unread appends have
-   * several committed writers, and the ascending ranks of those. Any worker calls it.
+   * Passes to {@code visitor} each ordered key of a finished history with several unread appends,
+   * and the ascending ranks of their committed writers. Any worker calls it.
    */
   public void visitUnreadWriters(BiConsumer<Long, long[]> visitor) {
     keys.visitPartitions(
@@ -357,10 +357,7 @@ public final class Inference {
                 worker.archive,
                 state -> {
                   if (state.ordered && state.elements.size() - state.length > 1) {
-                    long[] writers = listUnreadWriters(state);
-                    if (writers.length > 1) {
-                      visitor.accept(state.key, writers);
-                    }
+                    visitor.accept(state.key, listUnreadWriters(state));
                   }
                 }));
   }

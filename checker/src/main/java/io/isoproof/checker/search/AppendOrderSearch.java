@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +35,8 @@ public final class AppendOrderSearch implements AutoCloseable {
   /** The initial and the greatest budget, in undone events and in repeated visits. */
   private static final long MAX_BUDGET = 1 << 23;
 
-  /** What each rank adds to the budget when the search first reaches it. */
-  private static final long BUDGET_PER_RANK = 1 << 10;
+  /** What each root adds to the budget when the search first reaches it. */
+  private static final long BUDGET_PER_ROOT = 1 << 10;
 
   private static final long NONE = RealtimeCursor.NONE;
 
@@ -43,6 +44,7 @@ public final class AppendOrderSearch implements AutoCloseable {
   private static final int ON_PATH_BIT = 1;
 
   private final DependencyGraph graph;
+  private final LongPredicate isMember;
   private final CycleAutomaton automaton;
   private final NodeMarks marks;
   private final RealtimePredecessors realtimePredecessors;
@@ -51,7 +53,7 @@ public final class AppendOrderSearch implements AutoCloseable {
   private final WriterOrders orders = new WriterOrders();
   private final LongArrayList stack = new LongArrayList();
 
-  /** Every ok transaction with a lower rank has committed. */
+  /** Every ok member with a lower rank has committed. */
   private long root;
 
   private long undoneCount;
@@ -74,16 +76,19 @@ public final class AppendOrderSearch implements AutoCloseable {
   /**
    * Creates a search for {@code type}, which is G-single or G-nonadjacent.
    *
+   * @param isMember selects the vertices that are scheduled
    * @param keysByWriter the keys to which each committed transaction has an unread append, if
    *     another has one too
    */
   public AppendOrderSearch(
       DependencyGraph graph,
       TimelineUnion timelines,
+      LongPredicate isMember,
       RankMultimap keysByWriter,
       AnomalyType type,
       Storage storage) {
     this.graph = graph;
+    this.isMember = isMember;
     automaton = new CycleAutomaton(type);
     marks = new NodeMarks(graph);
     marks.clear();
@@ -92,22 +97,22 @@ public final class AppendOrderSearch implements AutoCloseable {
     schedule = new EventSchedule(graph, keysByWriter, marks, storage);
     singleCycleFinder =
         type.getCycleClass() == CycleClass.G_SINGLE
-            ? new SingleCycleFinder(graph, timelines, automaton, schedule, orders, storage)
+            ? new SingleCycleFinder(
+                graph, timelines, isMember, automaton, schedule, orders, storage)
             : null;
   }
 
   /** Runs the search, once. The result does not depend on the order of the stored edges. */
   public Result findOrder() {
-    long maxRoot = 0;
+    advanceRoot(0);
+    long maxRoot = root;
     long budget = MAX_BUDGET;
     while (root < graph.getTransactionCount()) {
       if (budget < 0) {
         return new Undecided(maxRoot);
       }
       long previousCost = computeCost();
-      // An indeterminate transaction that has committed precedes the ok one that read its append.
-      Optional<List<Order>> cycle =
-          graph.getIndeterminateRanks().contains(root) ? Optional.empty() : scheduleRoot();
+      Optional<List<Order>> cycle = scheduleRoot();
       if (cycle.isPresent()) {
         Optional<Order> reversed = orders.reverseLatestDecision(cycle.get());
         if (reversed.isEmpty()) {
@@ -117,11 +122,11 @@ public final class AppendOrderSearch implements AutoCloseable {
         }
         undoStart(reversed.get().later);
       } else {
-        root++;
+        advanceRoot(root + 1);
       }
       budget =
           root > maxRoot
-              ? Math.min(budget + BUDGET_PER_RANK, MAX_BUDGET)
+              ? Math.min(budget + BUDGET_PER_ROOT, MAX_BUDGET)
               : budget - (computeCost() - previousCost);
       maxRoot = Math.max(maxRoot, root);
     }
@@ -138,6 +143,15 @@ public final class AppendOrderSearch implements AutoCloseable {
 
   private static Conflict createConflict(Order order) {
     return new Conflict(Math.min(order.earlier, order.later), Math.max(order.earlier, order.later));
+  }
+
+  /** An indeterminate transaction on a cycle precedes an ok one, which schedules it. */
+  private void advanceRoot(long minRank) {
+    root = minRank;
+    while (root < graph.getTransactionCount()
+        && (!isMember.test(root) || graph.getIndeterminateRanks().contains(root))) {
+      root++;
+    }
   }
 
   private long computeCost() {
@@ -173,9 +187,14 @@ public final class AppendOrderSearch implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Returns false, and pushes nothing, for {@link #NONE} and for a scheduled event. */
+  /**
+   * Returns false, and pushes nothing, for {@link #NONE}, a scheduled event or that of no member.
+   */
   private boolean pushEvent(long event) {
-    return event != NONE && !schedule.contains(event) && stack.add(event << 1);
+    return event != NONE
+        && isMember.test(getVertex(event))
+        && !schedule.contains(event)
+        && stack.add(event << 1);
   }
 
   /** Adds {@code event} to the path, and pushes its stored predecessors. */
@@ -213,8 +232,7 @@ public final class AppendOrderSearch implements AutoCloseable {
    * time or of an unread append, or {@link #NONE}.
    */
   private long findAwaitedCommit(long vertex) {
-    long commit =
-        automaton.usesRealtime() ? realtimePredecessors.findPredecessor(vertex, root) : NONE;
+    long commit = automaton.usesRealtime() ? findRealtimeMember(vertex) : NONE;
     if (commit != NONE) {
       return commit;
     }
@@ -230,6 +248,15 @@ public final class AppendOrderSearch implements AutoCloseable {
       }
     }
     return NONE;
+  }
+
+  private long findRealtimeMember(long vertex) {
+    long commit = realtimePredecessors.findPredecessor(vertex, root);
+    while (commit != NONE && !isMember.test(getVertex(commit))) {
+      marks.setMark(commit, NodeMarks.FINISHED);
+      commit = realtimePredecessors.findPredecessor(vertex, root);
+    }
+    return commit;
   }
 
   /** Returns the orders on the cycle that {@code event} closes at the end of the path. */

@@ -1,6 +1,7 @@
 package io.isoproof.checker.search;
 
 import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.graph.RankSet;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.parallel.WorkerLocal;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -127,23 +129,26 @@ public final class CycleSearch {
   }
 
   /**
-   * Returns whether a new search of each page, within its budget, shows that the graph for {@code
-   * type} is acyclic on {@code union}.
+   * Returns a superset of the vertices on the cycles of {@code type} on {@code union}, or empty if
+   * there is no cycle.
    */
-  public boolean rulesOutCycles(TimelineUnion union, AnomalyType type) {
+  public Optional<LongPredicate> findCycleMembers(TimelineUnion union, AnomalyType type) {
     IndeterminateReach unionReach = new IndeterminateReach(graph, union);
     unionReach.updateBounds();
     WorkerLocal<DepthFirstSearch> unionSearches =
         new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, union, unionReach));
-    return pool
-        .mapInputs(
+    RankSet members = new RankSet();
+    members.ensureCapacity((long) graph.getPageCount() << graph.getPageShift());
+    long visitBudget = visitsPerPage * OPTIONAL_PAGE_BUDGETS;
+    List<Boolean> areComplete =
+        pool.mapInputs(
             IntStream.range(0, graph.getPageCount()).boxed().toList(),
             (worker, page) ->
-                unionSearches
-                    .get(worker)
-                    .searchPages(type, IntList.of(page), visitsPerPage, _ -> false))
-        .stream()
-        .allMatch(DepthFirstSearch.Status.ACYCLIC::equals);
+                unionSearches.get(worker).visitCycleMembers(type, page, visitBudget, members::add));
+    if (areComplete.contains(false)) {
+      return Optional.of(_ -> true);
+    }
+    return members.countRanks() == 0 ? Optional.empty() : Optional.of(members::contains);
   }
 
   /** Searches the pages that are new or that a change affects. */

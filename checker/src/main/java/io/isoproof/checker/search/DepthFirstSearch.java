@@ -16,7 +16,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -92,6 +95,40 @@ final class DepthFirstSearch {
       long newEndVertex,
       long visitBudget,
       CycleListener newListener) {
+    return searchRoots(type, pageIndexes, _ -> true, newEndVertex, visitBudget, newListener);
+  }
+
+  /**
+   * Passes to {@code visitor} a superset of the vertices on the cycles that a page owns. Returns
+   * false if {@code visitBudget} does not suffice.
+   */
+  boolean visitCycleMembers(
+      AnomalyType type, int pageIndex, long visitBudget, LongConsumer visitor) {
+    IntList pages = IntList.of(pageIndex);
+    LongSet cyclicRoots = new LongOpenHashSet();
+    searchPages(
+        type,
+        pages,
+        visitBudget,
+        _ -> {
+          cyclicRoots.add(root);
+          return true;
+        });
+    if (remainingVisits < 0) {
+      return false;
+    }
+    searchRoots(type, pages, cyclicRoots::contains, Long.MAX_VALUE, Long.MAX_VALUE, _ -> true);
+    marks.visitMarkedVertices(visitor);
+    return true;
+  }
+
+  private Status searchRoots(
+      AnomalyType type,
+      IntList pageIndexes,
+      LongPredicate rootFilter,
+      long newEndVertex,
+      long visitBudget,
+      CycleListener newListener) {
     endVertex = newEndVertex;
     automaton = new CycleAutomaton(type);
     listener = newListener;
@@ -106,9 +143,10 @@ final class DepthFirstSearch {
     LongList indeterminateRoots = new LongArrayList();
     LongPredicate okPass =
         vertex ->
-            indeterminateRanks.contains(vertex)
-                ? indeterminateRoots.add(vertex)
-                : searchFrom(vertex);
+            !rootFilter.test(vertex)
+                || (indeterminateRanks.contains(vertex)
+                    ? indeterminateRoots.add(vertex)
+                    : searchFrom(vertex));
     if (pageIndexes
         .intStream()
         .allMatch(page -> rootSelector.visitRoots(page, automaton, okPass))) {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.function.LongConsumer;
 
 /** Two bits for each node in the pages that a search touched. One thread owns an instance. */
 final class NodeMarks {
@@ -61,6 +62,18 @@ final class NodeMarks {
   void clearMark(long node) {
     pages[graph.getPageIndex(CycleAutomaton.getVertex(node))][getByteIndex(node)] &=
         (byte) ~(FINISHED << getShift(node));
+  }
+
+  /** Passes each vertex with a marked node to {@code visitor}. */
+  void visitMarkedVertices(LongConsumer visitor) {
+    for (int pageIndex : touchedPages) {
+      long baseNode = (long) pageIndex << (graph.getPageShift() + 1);
+      for (long node = baseNode; node < baseNode + 2L * graph.getPageSize(); node++) {
+        if (getMark(node) != UNVISITED) {
+          visitor.accept(CycleAutomaton.getVertex(node));
+        }
+      }
+    }
   }
 
   private int getByteIndex(long node) {

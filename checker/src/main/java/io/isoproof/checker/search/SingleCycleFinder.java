@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class SingleCycleFinder implements AutoCloseable {
   private final DependencyGraph graph;
   private final TimelineUnion timelines;
+  private final LongPredicate isMember;
   private final CycleAutomaton automaton;
   private final EventSchedule schedule;
   private final WriterOrders orders;
@@ -45,11 +47,13 @@ final class SingleCycleFinder implements AutoCloseable {
   SingleCycleFinder(
       DependencyGraph graph,
       TimelineUnion timelines,
+      LongPredicate isMember,
       CycleAutomaton automaton,
       EventSchedule schedule,
       WriterOrders orders,
       Storage storage) {
     this.graph = graph;
+    this.isMember = isMember;
     this.timelines = timelines;
     this.automaton = automaton;
     this.schedule = schedule;
@@ -60,7 +64,9 @@ final class SingleCycleFinder implements AutoCloseable {
       graph.visitPredecessors(
           vertex,
           (source, target, kind) -> {
-            if (kind == EdgeKind.READ_WRITE || kind == EdgeKind.READ_AUXILIARY) {
+            if ((kind == EdgeKind.READ_WRITE || kind == EdgeKind.READ_AUXILIARY)
+                && isMember.test(source)
+                && isMember.test(target)) {
               writersByReader.addValue(source, target);
             }
           });
@@ -127,7 +133,7 @@ final class SingleCycleFinder implements AutoCloseable {
       while (!nodes.isEmpty()) {
         long node = nodes.popLong();
         long vertex = getVertex(node);
-        if (startIndexes.get(vertex) >= minIndex && visited.add(vertex)) {
+        if (isMember.test(vertex) && startIndexes.get(vertex) >= minIndex && visited.add(vertex)) {
           if (missedWriters.contains(vertex)) {
             return true;
           }

@@ -68,8 +68,7 @@ class UnreadAppendOracleTest {
   void correctDatabaseIsValid(
       ConsistencyModel model, int concurrency, int siteCount, int unreadKeyCount) {
     List<RecordedTransaction> history =
-        new BlindAppendDatabase(concurrency, siteCount, unreadKeyCount)
-            .generateHistory(1, 10_000);
+        new BlindAppendDatabase(concurrency, siteCount, unreadKeyCount).generateHistory(1, 10_000);
 
     CheckResult result = Checker.check(new InMemoryHistory(history), CheckOptions.forModels(model));
 
