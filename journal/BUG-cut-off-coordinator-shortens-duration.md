@@ -1,11 +1,13 @@
-# A cut-off coordinator's end of the workload shortens the run (open)
+# A cut-off coordinator's end of the workload shortened the run
 
 **Found by** the whole-run simulator (seed 3417433).
 
-**How it shows.** A fleet's only coordinator is cut off together with one recorder, and gives up after `timeouts.recorder-majority`. The workers finish the plan. After `heal`, the run counts only the time until the coordinator gave up, and a correct database exits with 2 if that is at most half of the plan.
+**How it showed.** A fleet's only coordinator was cut off together with one recorder, and gave up after `timeouts.recorder-majority`. The workers finished the plan. After `heal`, the run counted only the time until the coordinator gave up, and a correct database exited with 2 if that was at most half of the plan.
 
-**Cause.** The heal may adopt the record of that end from the one recorder. `RunLog` then ignores all later activity, so that commits after the workload cover no window.
+**Cause.** The heal may adopt the record of that end from the one recorder. `RunLog` then ignored all later activity, so that the last transactions of a stopping worker cover no window.
 
-**No fix yet.** The record does not say whether the workers could learn of the end. Counting the activity after every early end would undo a guard against false passes, so a fix needs a new field. None was tried.
+**Fix.** If the recorders cannot announce an early end, `PhaseStarted` lists the streams of the unresponsive processes in `unreachableStreamIds`. Only their later activity counts, as it would without any coordinator. Time after a user's stop never does.
 
-**Test.** `CutOffCoordinatorScenarioTest.durationIncludesTheWorkloadAfterTheCoordinatorGaveUp`, expected to fail.
+**Cost.** One optional field in the log.
+
+**Test.** `CutOffCoordinatorScenarioTest.durationIncludesTheWorkloadAfterTheCoordinatorGaveUp`. It was not reproduced with real processes.

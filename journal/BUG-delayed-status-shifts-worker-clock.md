@@ -6,6 +6,6 @@
 
 **Cause.** The coordinator takes a process's clock offset from its least delayed status, but sent the start in reply to the first one. That status can have waited for a whole partition or hang, and a process ignores any later start.
 
-**Fix.** `ReportBacklogs` detects an interruption of an agent's reports. If a process's first status arrives within 500 ms after one, the start waits for a later status, which costs up to 1.5 s. An interruption below 1.5 s, plus the longer report interval of a large fleet, still shifts the origin by its length.
+**Fix.** `ReportBacklogs` detects an interruption of an agent's reports. If a process's first status arrives within 500 ms after one, the start waits for a later status, which costs up to 1.5 s. A report that took 500 ms longer to arrive than the one before it is an interruption too (seed 3542466). A hang of the agent below 1.5 s, plus the longer report interval of a large fleet, still shifts the origin by its length.
 
-**Test.** `WorkerClockScenarioTest`, and `PlanClockScenarioTest.workerWhoseFirstStatusIsDelayedGetsTheOriginOfTheWorkload`. Without the fix, the origin is off by 6.8 s. It was not reproduced with real processes.
+**Test.** `WorkerClockScenarioTest`, `DelayedStatusScenarioTest`, and `PlanClockScenarioTest.workerWhoseFirstStatusIsDelayedGetsTheOriginOfTheWorkload`. Without the fix, the origin is off by 6.8 s. It was not reproduced with real processes.

@@ -1,11 +1,13 @@
-# A successor waits for workers whose machines are lost (open)
+# A successor waited for workers whose machines were lost
 
 **Found by** a rerun of the case in which a cell loses both coordinator machines, and with them all its workers.
 
 **How it showed.** The run had a proven anomaly, and no verdict 250 s after the loss, in 2 of 2 runs.
 
-**Cause.** Since cd24bf81, `WorkloadPhase.awaitWorkers` holds the plan for up to `timeouts.startup`, so that its faults have load. The sweep's wait for a worker follows.
+**Cause.** Since cd24bf81, `WorkloadPhase.awaitWorkers` holds the plan for up to `timeouts.startup`, so that its faults have load. It also waited for lost machines.
 
-**Fix.** None has been tried. Ending the wait once all worker machines are lost would cost the coverage of a run whose worker machine is only rebooting.
+**Fix.** The wait ends once a cluster's worker processes are on lost machines and no agent can take them. The plan then goes on without load, as it does without a takeover, and `PlanResumed` keeps its faults from counting.
 
-**Test.** `AnnouncedAnomalyScenarioTest.successorDoesNotAwaitWorkersWhoseMachinesAreLost` is expected to fail.
+**Cost.** If the only worker machine reboots for longer than `timeouts.agent` during a takeover, that time is missing from the coverage.
+
+**Test.** `AnnouncedAnomalyScenarioTest.successorDoesNotAwaitWorkersWhoseMachinesAreLost`.

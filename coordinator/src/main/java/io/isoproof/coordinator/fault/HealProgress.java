@@ -32,6 +32,9 @@ final class HealProgress {
   private final FaultSpecification fault;
   private final Map<String, String> agentByNode;
 
+  /** The agents that have a part of the fault. It omits the targets on any other. */
+  private final Set<String> faultAgents;
+
   /** The agents on which the fault may exist, each with its latest reply to a heal request. */
   private final NavigableMap<String, Reply> unhealedAgents = new TreeMap<>();
 
@@ -65,6 +68,7 @@ final class HealProgress {
     this.timeouts = timeouts;
     fault = record.specification();
     agentByNode = effects.locateNodes(fault);
+    faultAgents = Set.copyOf(record.agents());
     undoMillis = effects.getClockMillis();
     for (StuckPart part : record.stuckParts()) {
       if (part.undone()) {
@@ -144,7 +148,9 @@ final class HealProgress {
   void checkNodes(long faultFreeMillis, Set<String> heldNodes) {
     recoveryMillis += faultFreeMillis;
     problemByUnreadyNode.clear();
-    for (String node : listTargetNodes(agent -> !unhealedAgents.containsKey(agent))) {
+    for (String node :
+        listTargetNodes(
+            agent -> faultAgents.contains(agent) && !unhealedAgents.containsKey(agent))) {
       if (!heldNodes.contains(node)
           && (overdueNodes.contains(node)
               || !effects.isNodeExempt(node, fault.computeClusterIndex()))) {

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.phase;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunPhase;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The run's current phase, and the records of its changes. Owned by the event loop. */
@@ -25,11 +26,15 @@ final class PhaseLog {
   }
 
   void enterPhase(RunPhase next) {
-    enterPhase(next, null, null);
+    enterPhase(next, null, null, List.of());
   }
 
   /** Logs {@code next}, unless a predecessor has already passed that phase. */
-  void enterPhase(RunPhase next, @Nullable EarlyEnd earlyEnd, @Nullable Long elapsedMillis) {
+  void enterPhase(
+      RunPhase next,
+      @Nullable EarlyEnd earlyEnd,
+      @Nullable Long elapsedMillis,
+      List<Integer> unreachableStreamIds) {
     if (next.compareTo(phase) > 0) {
       phase = next;
       context
@@ -40,7 +45,8 @@ final class PhaseLog {
                   next,
                   earlyEnd == null ? null : context.database().redactSecrets(earlyEnd.reason()),
                   earlyEnd != null && earlyEnd.requestedByUser(),
-                  elapsedMillis));
+                  elapsedMillis,
+                  unreachableStreamIds));
       context.printMessage(next + (earlyEnd == null ? "" : ", because " + earlyEnd.reason()));
     }
   }

@@ -10,6 +10,7 @@ import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.CheckerLag;
 import io.isoproof.run.state.RunStatus;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +73,8 @@ final class RunPhases {
     phases.enterPhase(
         RunPhase.HEALING,
         earlyEnd.orElse(null),
-        workloadStarted ? supervisors.sampler().getElapsedMillis() : null);
+        workloadStarted ? supervisors.sampler().getElapsedMillis() : null,
+        earlyEnd.map(workload::listUnreachableStreamIds).orElse(List.of()));
     workload.endWorkload();
     if (workloadStarted
         && context.getConfiguration().durability()

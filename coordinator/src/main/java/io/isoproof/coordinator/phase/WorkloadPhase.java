@@ -90,6 +90,17 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
     return EarlyEnd.findCause(context, supervisors);
   }
 
+  /**
+   * Returns the streams whose processes may finish the plan despite {@code earlyEnd}, because
+   * neither their agents nor the recorders can tell them of it. Time after the user's request never
+   * counts.
+   */
+  List<Integer> listUnreachableStreamIds(EarlyEnd earlyEnd) {
+    return context.log().isStalled() && !earlyEnd.requestedByUser()
+        ? supervisors.workers().listUnresponsiveStreamIds()
+        : List.of();
+  }
+
   /** Tells the workers to stop, and starts to heal all faults. */
   void endWorkload() {
     supervisors.workers().stopWorkload();

@@ -147,9 +147,15 @@ public final class FaultScheduler {
     return context.getTimeouts().computeHealTimeout().plus(faultLog.computeStopTimeout());
   }
 
-  /** Returns whether {@code processName} is a target of a fault that is not healed. */
-  boolean hasOpenFault(String processName) {
-    return isTarget(processName, faultLog.listOpenFaults());
+  /**
+   * Returns whether {@code processName} is a target of a fault that is neither healed nor stuck.
+   */
+  boolean hasActiveFault(String processName) {
+    return isTarget(
+        processName,
+        faultLog.listOpenFaults().stream()
+            .filter(fault -> fault.state() != FaultState.STUCK)
+            .toList());
   }
 
   boolean hasStuckFault(String processName) {

@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.supervisor;
 
+import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.run.RunContext;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,6 +12,9 @@ import java.util.Map;
 final class ReportBacklogs {
   /** The longest interval between uninterrupted reports in a small fleet. */
   private static final long MAX_REPORT_INTERVAL_MILLIS = 1_500;
+
+  /** A report that took this much longer to arrive than the previous one was interrupted too. */
+  private static final long MAX_REPORT_AGE_MILLIS = 500;
 
   /** How long the delayed statuses take to arrive after an interruption. */
   private static final long DRAIN_MILLIS = 500;
@@ -25,16 +29,17 @@ final class ReportBacklogs {
   }
 
   /** Notes a report of {@code agent}, and returns from when that agent's statuses are current. */
-  long recordReport(String agent) {
+  long recordReport(AgentSession agent) {
     long nowMillis = context.getClockMillis();
-    Arrival last = lastArrivalByAgent.get(agent);
+    Arrival last = lastArrivalByAgent.get(agent.getName());
     long backlogEndMillis =
         last != null
+                && agent.getReportAgeMillis() <= MAX_REPORT_AGE_MILLIS
                 && nowMillis - last.reportMillis()
                     <= MAX_REPORT_INTERVAL_MILLIS + context.fleet().getReportDelayMillis()
             ? last.backlogEndMillis()
             : nowMillis + DRAIN_MILLIS;
-    lastArrivalByAgent.put(agent, new Arrival(nowMillis, backlogEndMillis));
+    lastArrivalByAgent.put(agent.getName(), new Arrival(nowMillis, backlogEndMillis));
     return backlogEndMillis;
   }
 }

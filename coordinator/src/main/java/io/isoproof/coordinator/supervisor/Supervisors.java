@@ -51,7 +51,7 @@ public record Supervisors(
                     name ->
                         context.log().isStalled()
                             || !recorders.acceptsWorkers()
-                            || faults.hasOpenFault(name)));
+                            || faults.hasActiveFault(name)));
     context
         .loop()
         .addPeriodicTask(

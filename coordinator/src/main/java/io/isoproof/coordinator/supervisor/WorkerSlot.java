@@ -140,6 +140,11 @@ public final class WorkerSlot {
         .map(agent -> agent.getDescription().host());
   }
 
+  /** Returns whether the process is on a lost machine, or on none. */
+  boolean hasLostMachine() {
+    return agentName == null || context.isMachineLost(agentName);
+  }
+
   boolean hasLeftHost(String host) {
     return formerHosts.contains(host);
   }

@@ -136,12 +136,17 @@ public final class WorkerSupervisor {
 
   /**
    * Returns whether a process knows the workload's time, or each cluster has one that can run it.
+   * No cluster waits for lost machines.
    */
   public boolean canResumeWorkload() {
     return mode == Mode.CLOSED
         || knowsWorkloadTime()
         || streamClusters()
-            .allMatch(cluster -> cluster.stream().anyMatch(WorkerSlot::isResponsive));
+            .allMatch(
+                cluster ->
+                    cluster.stream().anyMatch(WorkerSlot::isResponsive)
+                        || (cluster.stream().allMatch(WorkerSlot::hasLostMachine)
+                            && agents.listCandidates().isEmpty()));
   }
 
   /** Returns whether a responsive process reports the time since the workload's start. */
@@ -152,6 +157,13 @@ public final class WorkerSupervisor {
   public boolean isStreamResponsive(int streamId) {
     WorkerSlot process = processesByStream.get(streamId);
     return process != null && process.getStreamId() == streamId && process.isResponsive();
+  }
+
+  /** Includes the streams of earlier incarnations, which may still run. */
+  public List<Integer> listUnresponsiveStreamIds() {
+    return processesByStream.keySet().stream()
+        .filter(streamId -> !isStreamResponsive(streamId))
+        .toList();
   }
 
   /** Starts or continues a workload that has already run for {@code elapsedMillis}. */
@@ -355,7 +367,7 @@ public final class WorkerSupervisor {
   }
 
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
-    long backlogEndMillis = backlogs.recordReport(agent.getName());
+    long backlogEndMillis = backlogs.recordReport(agent);
     for (WorkerStatus status : report.workerStatuses()) {
       invocationTotal = Math.max(invocationTotal, status.invocationTotal());
       if (status.workloadMillis() > 0) {

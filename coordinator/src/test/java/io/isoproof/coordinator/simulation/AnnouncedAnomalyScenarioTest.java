@@ -7,14 +7,10 @@ import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinator, the checkers and all workers are lost after an anomaly has been proven. */
 class AnnouncedAnomalyScenarioTest {
   @Test
-  @ExpectedToFail(
-      value = "the successor awaits workers for timeouts.startup",
-      withExceptions = AssertionError.class)
   void successorDoesNotAwaitWorkersWhoseMachinesAreLost() {
     Simulator simulator = new Simulator(1);
     try (SimulatedFleet fleet =

@@ -6,13 +6,11 @@ import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.run.schedule.ScheduleOptions;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulated runs whose only coordinator is cut off with one recorder, while the workers go on. */
 class CutOffCoordinatorScenarioTest {
   /** The seed decides whether the heal adopts the records that only the cut-off recorder has. */
   @Test
-  @ExpectedToFail("The duration ends when the coordinator gives up, which no worker learns")
   void durationIncludesTheWorkloadAfterTheCoordinatorGaveUp() {
     assertThat(LongStream.range(0, 5).map(CutOffCoordinatorScenarioTest::measureDurationMillis))
         .allMatch(durationMillis -> durationMillis > 95_000);

@@ -421,24 +421,42 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
     }
     boolean isSkipped =
         truth.log.getSkippedFaults().stream().anyMatch(skip -> skip.faultId() == id);
+    long startMillis =
+        dueMillis + run.getClockPauseMillis(Objects.requireNonNullElse(effectMillis, dueMillis));
     boolean hasRecovered =
-        truth
-            .streamNodes(database)
-            .allMatch(
-                node ->
-                    truth
-                        .getSamples(node)
-                        .serving()
-                        .containsAny(dueMillis - 1_000, dueMillis + 1_000));
+        hasEveryNodeServed(database, startMillis - 1_000, startMillis + 1_000)
+            || (effectMillis != null
+                && followsLateFault(id, database)
+                && hasEveryNodeServed(database, effectMillis - 1_000, effectMillis));
     if (!database.hasDefectOccurred() && !database.hasNodeExited) {
       require(hasRecovered || isSkipped, "fault %d is not skipped during a recovery", id);
       require(
-          isSkipped
-              || run.failsPartitions
-              || (isEffective
-                  && effectMillis - dueMillis - run.getClockPauseMillis(effectMillis) < 2_000),
+          isSkipped || run.failsPartitions || (isEffective && effectMillis - startMillis < 2_000),
           "fault %d of an undisturbed cluster is late, or has no effect",
           id);
     }
+  }
+
+  private boolean hasEveryNodeServed(SimulatedDatabase database, long fromMillis, long toMillis) {
+    return truth
+        .streamNodes(database)
+        .allMatch(node -> truth.getSamples(node).serving().containsAny(fromMillis, toMillis));
+  }
+
+  /** If the cluster's previous fault was late, fault {@code id} waits for the delayed recovery. */
+  private boolean followsLateFault(int id, SimulatedDatabase database) {
+    for (int earlierId = id - 1; earlierId > 0; earlierId--) {
+      ScheduledFault earlier = truth.schedule.get(earlierId - 1);
+      Long effectMillis = run.effectMillisByFaultId.get((long) earlierId);
+      if (effectMillis != null
+          && earlier.specification().role() == TargetRole.DATABASE
+          && earlier.specification().computeClusterIndex() == database.clusterIndex) {
+        return effectMillis
+                - toVirtualMillis(earlier.startMillis())
+                - run.getClockPauseMillis(effectMillis)
+            > FaultLog.MAX_TOLERATED_LATENESS_MILLIS;
+      }
+    }
+    return false;
   }
 }

@@ -3,9 +3,13 @@ package io.isoproof.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.checker.Verdict;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,7 +66,8 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
             truth.healed
                 && truth.failures.size() <= 1
                 && truth.failures.stream().allMatch(truth::isTolerated)
-                && !truth.hasFailure(truth::coincidesWithRecorderFault))
+                && !truth.hasFailure(truth::coincidesWithRecorderFault)
+                && !hasStuckPartitionOfOnlyWorker())
         .as("a tolerated failure needs no heal")
         .isFalse();
     RunOutcome.Kind kind = run.findOutcome().map(RunOutcome::kind).orElse(null);
@@ -81,6 +86,20 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
           .checkCluster();
     }
     new TimingOracle(run, truth).checkDurations();
+  }
+
+  /** A local run has no other machine for that process, so its sweep lacks a worker. */
+  private boolean hasStuckPartitionOfOnlyWorker() {
+    return run.fleet.layout == SimulatedFleet.Layout.LOCAL
+        && run.configuration.workload().processCount() == run.databases.size()
+        && truth.hasFailure(failure -> failure.kind() == FailureInjector.FailureKind.FAILING_UNDO)
+        && run.recorders.getRecords().stream()
+            .anyMatch(
+                record ->
+                    record instanceof FaultRecord fault
+                        && fault.state() == FaultState.STUCK
+                        && fault.specification().role() == TargetRole.WORKER
+                        && fault.specification().kind() == FaultKind.PARTITION);
   }
 
   /** Each check is judged by itself, also if an earlier row decides the outcome. */

@@ -94,6 +94,22 @@ class PartialFaultScenarioTest {
   }
 
   @Test
+  void faultIsNotStuckOnATargetThatItOmits() {
+    startRun(createFault(15, 18, FaultKind.RESTART, TargetSelector.NAMED, "n1", "n3"));
+    hangAgent("node-3", 4_000, 130_000);
+    scheduleAt(5_000, () -> run.database.getNode(2).exitProcess(0));
+
+    run.awaitEnd();
+
+    assertThat(run.recorders.getRecords())
+        .filteredOn(FaultRecord.class::isInstance)
+        .as(simulator::formatTrace)
+        .isNotEmpty()
+        .allMatch(record -> ((FaultRecord) record).stuckParts().isEmpty());
+    assertThat(run.readLog().findHealElapsedMillis(1).orElseThrow()).isLessThan(25_000);
+  }
+
+  @Test
   void partitionWaitsForTheAgentOfARunningNode() {
     startPartitionOfFirstNode();
     hangAgent("node-3", 4_000, 12_000);

@@ -19,8 +19,8 @@ final class RunObserver {
    * When a machine answered no other, when it did not answer two others, and when its agent could
    * not report to a coordinator.
    *
-   * @param healBlocked when its agent was away, failed to undo faults, or could not log a
-   *     successor's requests
+   * @param healBlocked when its agent was away, failed to undo faults, or could not log the heal of
+   *     a fault that it may not have refused to this coordinator
    */
   record MachineSamples(
       TickSet silent, TickSet unreachable, TickSet agentAway, TickSet healBlocked) {}
@@ -223,6 +223,15 @@ final class RunObserver {
     return count;
   }
 
+  /** Returns whether a takeover or an absence of the agent may have lost its reply to a fault. */
+  private boolean mayHaveMissedRefusal(SimulatedMachine machine) {
+    return run.recorders.getEpoch() > 1
+        || (run.hasWorkloadStarted()
+            && getSamples(machine)
+                .agentAway()
+                .containsAny(run.getStartMillis(RunPhase.RUNNING), run.simulator.getNowMillis()));
+  }
+
   private void sampleState() {
     long nowMillis = run.simulator.getNowMillis();
     coordinated.addSample(
@@ -253,7 +262,7 @@ final class RunObserver {
           .addSample(
               nowMillis,
               machine.undoFails
-                  || (machine.diskFull && run.recorders.getEpoch() > 1)
+                  || (machine.diskFull && mayHaveMissedRefusal(machine))
                   || samples.agentAway().containsAny(nowMillis, nowMillis));
     }
     for (SimulatedDatabase database : run.databases) {

@@ -122,6 +122,27 @@ class StuckPartitionScenarioTest {
   }
 
   @Test
+  void onlyWorkerProcessLeavesTheMachineOnWhichItsPartitionIsStuck() {
+    fleet = new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
+    ScheduledFault partition =
+        new ScheduledFault(
+            25_000,
+            3_000,
+            new FaultSpecification(FaultKind.PARTITION, TargetRole.WORKER, TargetSelector.ONE));
+    ScheduleOptions schedule =
+        new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(partition));
+    run =
+        new SimulatedRun(
+            fleet, SimulatedRun.createConfiguration(1, 30, 1, schedule), DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        26_000,
+        () -> fleet.listProcesses(SimulatedWorker.class).getFirst().machine.undoFails = true);
+
+    awaitOutcome(Kind.STUCK_FAULT, Status.PASSED);
+  }
+
+  @Test
   void stalledNodeFailsIfItsFaultHealsDuringTheSweep() {
     startRun(DatabaseDefect.STALLED_REPLICA);
     run.scheduleInPhase(RunPhase.SWEEPING, 10_000, injector::repairAll);

@@ -56,7 +56,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
           truth.observer.sweptMillisByCluster.getOrDefault(database.clusterIndex, attemptMillis);
       lastSweptMillis = Math.max(lastSweptMillis, sweptMillis);
       if (isPrompt(database)) {
-        checkSweep(database, attemptMillis, sweptMillis);
+        checkSweep(database, findSweepStartMillis(database, sweptMillis), sweptMillis);
       }
     }
     if (run.configuration.durability() && run.databases.stream().allMatch(this::isPrompt)) {
@@ -67,6 +67,25 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
           VERDICT_MILLIS + (truth.healed ? RESTART_MILLIS : 0),
           run.databases);
     }
+  }
+
+  /** While exactly half of the nodes are silent, the database cannot commit, and is awaited. */
+  private long findSweepStartMillis(SimulatedDatabase database, long sweptMillis) {
+    long attemptMillis = truth.observer.attemptStartMillis;
+    for (long millis = sweptMillis; millis > attemptMillis; millis -= SimulatedFleet.TICK_MILLIS) {
+      if (2 * countSilentNodes(database, millis) == database.nodeCount) {
+        return millis;
+      }
+    }
+    return attemptMillis;
+  }
+
+  private long countSilentNodes(SimulatedDatabase database, long millis) {
+    return truth
+        .streamNodes(database)
+        .filter(
+            node -> truth.observer.getSamples(node.machine()).silent().containsAny(millis, millis))
+        .count();
   }
 
   /** A finished sweep starts again if a machine returns while another cluster is being swept. */
@@ -372,13 +391,19 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
         && truth.listWorkerMachines(failure.startMillis(), truth.getEndMillis(failure)).isEmpty();
   }
 
-  /** Without a majority, no recorder is replaced. */
+  /**
+   * Without a majority, no recorder is replaced. A recorder that was killed is active only once it
+   * has restarted and caught up, for which it needs the others.
+   */
   private boolean overlapsOtherRecorderFailure(InjectedFailure failure) {
     return truth.hasFailure(
-        failure.startMillis(),
+        failure.startMillis() - RunTruth.DETECTION_MILLIS,
         truth.getEndMillis(failure),
         other ->
             !other.equals(failure)
+                && (truth.getEndMillis(other) >= failure.startMillis()
+                    || ((other.kind() == FailureKind.CRASH || other.cutsPower())
+                        && !other.machine().equals(failure.machine())))
                 && (other.victim() == Victim.RECORDER
                     || (other.silencesMachine() && other.machine().roles.contains(Role.RECORDER))));
   }

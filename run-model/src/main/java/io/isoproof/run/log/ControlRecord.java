@@ -120,14 +120,26 @@ public sealed interface ControlRecord
    * @param reason why the previous phase ended early, or null if it ran to its end
    * @param requestedByUser whether a stop or fail-fast is that reason
    * @param elapsedMillis at the end of the workload, the monotonic time since its start
+   * @param unreachableStreamIds at an early end, the worker streams whose processes may not learn
+   *     of it
    */
   record PhaseStarted(
       long timeMillis,
       RunPhase phase,
       @Nullable String reason,
       boolean requestedByUser,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long elapsedMillis)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long elapsedMillis,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> unreachableStreamIds)
       implements ControlRecord {
+    public PhaseStarted(
+        long timeMillis,
+        RunPhase phase,
+        @Nullable String reason,
+        boolean requestedByUser,
+        @Nullable Long elapsedMillis) {
+      this(timeMillis, phase, reason, requestedByUser, elapsedMillis, List.of());
+    }
+
     public PhaseStarted(
         long timeMillis, RunPhase phase, @Nullable String reason, boolean requestedByUser) {
       this(timeMillis, phase, reason, requestedByUser, null);
@@ -144,7 +156,8 @@ public sealed interface ControlRecord
         @JsonProperty("phase") RunPhase phase,
         @JsonProperty("reason") @Nullable String reason,
         @JsonProperty("requestedByUser") @Nullable Boolean requestedByUser,
-        @JsonProperty("elapsedMillis") @Nullable Long elapsedMillis) {
+        @JsonProperty("elapsedMillis") @Nullable Long elapsedMillis,
+        @JsonProperty("unreachableStreamIds") @Nullable List<Integer> unreachableStreamIds) {
       return new PhaseStarted(
           timeMillis,
           phase,
@@ -153,7 +166,8 @@ public sealed interface ControlRecord
               requestedByUser,
               "a stop was requested".equals(reason)
                   || "an anomaly was proven, and fail-fast is set".equals(reason)),
-          elapsedMillis);
+          elapsedMillis,
+          Objects.requireNonNullElse(unreachableStreamIds, List.of()));
     }
   }
 

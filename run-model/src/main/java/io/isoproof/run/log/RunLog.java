@@ -66,6 +66,9 @@ public final class RunLog {
   /** Whether a coordinator ended the workload early, at a time that its own samples tell. */
   private boolean hasMeasuredEarlyEnd;
 
+  /** The worker streams whose processes may have run past that end. */
+  private final Set<Integer> unreachableStreamIds = new HashSet<>();
+
   private boolean lacksSeal;
 
   /** The time of the current coordinator's last sample or phase, on its own wall clock. */
@@ -137,6 +140,7 @@ public final class RunLog {
           // A successor has no sample yet, but it has the workers' clock.
           maxWorkloadMillis = phase.elapsedMillis();
         }
+        unreachableStreamIds.addAll(phase.unreachableStreamIds());
         progressTimeMillis = phase.timeMillis();
         phases.add(phase);
       }
@@ -337,10 +341,11 @@ public final class RunLog {
    * activity.
    */
   public long getWorkloadMillis() {
-    if (hasMeasuredEarlyEnd) {
-      return workloadMillis; // Workers record their activity until their last transaction ends.
-    }
+    // A worker process that has learned of the end records activity until its last transaction
+    // ends.
     return activities.stream()
+        .filter(
+            recorded -> !hasMeasuredEarlyEnd || unreachableStreamIds.contains(recorded.streamId()))
         .flatMap(recorded -> recorded.activity().periods().stream())
         .mapToLong(period -> Math.min(period.endMillis(), maxWorkloadMillis))
         .reduce(workloadMillis, Math::max);
