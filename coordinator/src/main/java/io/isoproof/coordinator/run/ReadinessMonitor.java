@@ -125,17 +125,21 @@ public final class ReadinessMonitor {
 
     /**
      * Every second check prefers a worker's agent, which has the plugin's client settings. The
-     * node's own machine comes last, because it needs no route.
+     * node's own machine comes last, because it needs no route. Once the cluster has started, it
+     * alternates with the only other machine, whose route may have broken.
      */
     private CompletableFuture<Boolean> startAgentCheck() {
       Predicate<AgentDescription> isRemote = agent -> !agent.host().equals(node.host());
-      Predicate<AgentDescription> isUntried =
-          isRemote.and(agent -> !agent.host().equals(failedHost));
+      Predicate<AgentDescription> isUntried = agent -> !agent.host().equals(failedHost);
+      boolean isStarted =
+          context
+              .clusters()
+              .isStarted(context.database().getAssignment().computeClusterIndex(node));
       AgentSession agent =
           Stream.<Predicate<AgentDescription>>of(
-                  isUntried.and(other -> other.roles().contains(Role.WORKER)),
-                  isUntried,
-                  isRemote,
+                  isRemote.and(isUntried).and(other -> other.roles().contains(Role.WORKER)),
+                  isRemote.and(isUntried),
+                  isStarted ? isUntried : isRemote,
                   _ -> true)
               .skip(agentCheckCount++ % 2)
               .flatMap(condition -> context.fleet().selectAgents(1, condition).stream())

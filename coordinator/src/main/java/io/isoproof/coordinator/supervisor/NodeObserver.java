@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps and logs the {@link NodeTimeline} from the agents' journals. Owned by the event loop. */
 final class NodeObserver {
@@ -45,6 +46,9 @@ final class NodeObserver {
 
     /** The run's elapsed time at the last report to any coordinator. */
     long seenElapsedMillis;
+
+    /** {@link #seenElapsedMillis} on the agent's clock. Null if unknown, or before the workload. */
+    @Nullable Long seenAgentMillis;
 
     /** Whether the node runs, or its agent may start it without a request. */
     boolean mayRun;
@@ -112,10 +116,12 @@ final class NodeObserver {
       observation.inherited = predecessorLog.findRunStart().isPresent();
       observation.reportRunningMillis = context.loop().getRunningMillis();
       observation.mayRun = state != NodeState.STOPPED;
-      observation.seenElapsedMillis =
-          state == NodeState.UNOBSERVED
-              ? timeline.listIntervals(location.name()).getLast().startMillis()
-              : inheritedElapsedMillis;
+      observation.seenElapsedMillis = inheritedElapsedMillis;
+    }
+    for (NodeChanged change : timeline.listUnobserved()) {
+      Observation observation = requireNonNull(observationsByNode.get(change.node()));
+      observation.seenElapsedMillis = timeline.listIntervals(change.node()).getLast().startMillis();
+      observation.seenAgentMillis = change.agentClockMillis();
     }
     context.fleet().addReportListener(this::processReport);
     context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::detectSilence);
@@ -155,6 +161,7 @@ final class NodeObserver {
         continue;
       }
       observation.seenElapsedMillis = elapsedMillis.getAsLong();
+      observation.seenAgentMillis = observation.seenElapsedMillis > 0 ? agentMillis : null;
       observation.awaitsReport = false;
       if (!stopping) {
         boolean isDown =
@@ -179,14 +186,24 @@ final class NodeObserver {
   }
 
   /** An event's time is its age on the agent's clock, and lies between two reports. */
-  private NodeChanged applyEvent(Observation observation, ProcessEvent event, long agentMillis) {
-    long nowMillis = elapsedMillis.getAsLong();
+  private long computeEventMillis(Observation observation, ProcessEvent event, long agentMillis) {
     long ageMillis = agentMillis - event.id();
     // The age of an event from before a reboot is negative.
+    if (!event.timeKnown() || ageMillis <= -REPORT_TIMEOUT_MILLIS) {
+      return observation.seenElapsedMillis;
+    }
     long eventMillis =
-        event.timeKnown() && ageMillis > -REPORT_TIMEOUT_MILLIS
-            ? Math.max(observation.seenElapsedMillis, nowMillis - Math.max(0, ageMillis))
-            : observation.seenElapsedMillis;
+        Math.max(observation.seenElapsedMillis, elapsedMillis.getAsLong() - Math.max(0, ageMillis));
+    if (observation.seenAgentMillis == null) {
+      return eventMillis;
+    }
+    // The elapsed time may have paused at inheritedElapsedMillis, and an age includes that pause.
+    long unpausedMillis = observation.seenElapsedMillis + event.id() - observation.seenAgentMillis;
+    return Math.max(eventMillis, Math.min(unpausedMillis, inheritedElapsedMillis));
+  }
+
+  private NodeChanged applyEvent(Observation observation, ProcessEvent event, long agentMillis) {
+    long eventMillis = computeEventMillis(observation, event, agentMillis);
     NodeEvents.Meaning meaning =
         NodeEvents.interpretEvent(
             observation.node,
@@ -205,7 +222,8 @@ final class NodeObserver {
             context.database().redactSecrets(meaning.reason()),
             meaning.failed(),
             false,
-            event.kind() == ProcessEvent.Kind.STOP_UNOBSERVED);
+            event.kind() == ProcessEvent.Kind.STOP_UNOBSERVED,
+            null);
     if (timeline.addChange(change)) {
       printChange(change);
     }
@@ -308,7 +326,9 @@ final class NodeObserver {
               null,
               reason,
               false,
-              dataLost);
+              dataLost,
+              false,
+              state == NodeState.UNOBSERVED ? observation.seenAgentMillis : null);
       observation.inherited = false;
       timeline.addChange(change);
       context.log().appendRecord(change);

@@ -180,11 +180,14 @@ public final class NodeSupervisor {
             || (timeline.getState(name) == NodeState.UNOBSERVED && timeline.hasBeenUp(name)));
   }
 
-  /** Returns whether the harness may have stopped the node, or has no agent to restart it. */
+  /**
+   * Returns whether the harness may have stopped the node and has not restarted it with a majority
+   * of its cluster, or has no agent to restart it.
+   */
   public boolean isInterrupted(String name) {
     NodeState state = getTimeline().getState(name);
     ManagedNode node = nodesByName.get(name);
-    return state == NodeState.STOPPED
+    return (state == NodeState.STOPPED && findRestartMillis(name).isEmpty())
         || state == NodeState.UNOBSERVED
         || (state == NodeState.EXITED
             && node != null

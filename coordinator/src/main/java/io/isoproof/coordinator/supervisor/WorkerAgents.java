@@ -72,7 +72,6 @@ final class WorkerAgents {
     return agents.isEmpty()
         ? listAgentsWithoutFailure(context.getTimeouts().recovery().toMillis() / 2).stream()
             .filter(isOnOtherHost)
-            .filter(agent -> !startFailuresByAgent.containsKey(agent.name()))
             .toList()
         : agents;
   }

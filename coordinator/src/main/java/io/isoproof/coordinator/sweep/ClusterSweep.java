@@ -5,6 +5,7 @@ import static io.isoproof.run.config.Quantities.formatDuration;
 import io.isoproof.api.Node;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys.Page;
+import io.isoproof.coordinator.supervisor.NodeSupervisor;
 import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.coordinator.supervisor.WorkerSlot;
 import io.isoproof.proof.AnomalyType;
@@ -12,6 +13,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ClusterSwept.NodeResult;
 import io.isoproof.run.log.ClusterSwept.Status;
+import io.isoproof.run.log.NodeState;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.generator.KeySpace;
@@ -376,6 +378,9 @@ public final class ClusterSweep {
   /** Starts a pass over the pending reads, or evaluates the one that has ended. */
   private void pollReads() {
     long nowMillis = context.getClockMillis();
+    nodes.stream()
+        .filter(SweptNode::hasUnansweredRead)
+        .forEach(node -> node.sampleSilence(mayLackQuorum(node)));
     if (tasks.hasTasks() || nowMillis < nextPassMillis) {
       return;
     }
@@ -387,10 +392,7 @@ public final class ClusterSweep {
     }
     long startMillis = passStartMillis.getAsLong();
     passStartMillis = OptionalLong.empty();
-    boolean mayLackQuorum =
-        2 * nodes.stream().filter(node -> supervisors.nodes().isNodeLost(node.name)).count()
-            >= nodes.size();
-    listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks, mayLackQuorum));
+    listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks));
     deactivateSilentNodes();
     if (state == State.CONVERGE) {
       nodes.forEach(node -> recordLag(node, startMillis >= recoveryDeadlineMillis));
@@ -410,6 +412,21 @@ public final class ClusterSweep {
     if (!listActiveNodes().isEmpty()) {
       evaluatePass(startMillis);
     }
+  }
+
+  /** Returns whether half of the nodes are lost or interrupted, or are peers that a fault holds. */
+  private boolean mayLackQuorum(SweptNode node) {
+    NodeSupervisor supervisor = supervisors.nodes();
+    long absentCount =
+        nodes.stream()
+            .filter(
+                other ->
+                    supervisor.isNodeLost(other.name)
+                        || supervisor.isInterrupted(other.name)
+                        || (other.index != node.index
+                            && supervisor.getTimeline().getState(other.name) == NodeState.HELD))
+            .count();
+    return 2 * absentCount >= nodes.size();
   }
 
   /**

@@ -9,7 +9,6 @@ import io.isoproof.workload.ReadResult;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -62,6 +61,15 @@ final class SweptNode {
   private boolean readUnderStuckFault;
   private boolean routed;
   private long firstUnansweredMillis;
+
+  /** {@link #firstUnansweredMillis}, or the node's restart if that came later. */
+  private long silenceStartMillis;
+
+  /** For how long since {@link #silenceStartMillis} the node may have lacked a quorum. */
+  private long quorumLossMillis;
+
+  private boolean mayLackQuorum;
+  private long silenceSampleMillis;
   private String lastError = "";
   private @Nullable Long failedKey;
 
@@ -128,7 +136,11 @@ final class SweptNode {
       answeredByHost.putIfAbsent(host, true);
       return true;
     }
-    firstUnansweredMillis = hasUnansweredRead() ? firstUnansweredMillis : context.getClockMillis();
+    if (!hasUnansweredRead()) {
+      firstUnansweredMillis = context.getClockMillis();
+      silenceSampleMillis = firstUnansweredMillis;
+      restartSilence(firstUnansweredMillis);
+    }
     failedKey = result.failedKey() == null && hasUnansweredRead() ? failedKey : result.failedKey();
     if (unansweredHosts.add(host)) {
       repeatedlyFailedHosts.remove(host);
@@ -140,12 +152,31 @@ final class SweptNode {
     return false;
   }
 
+  private void restartSilence(long startMillis) {
+    silenceStartMillis = startMillis;
+    quorumLossMillis = 0;
+  }
+
+  /**
+   * Accounts for the time since the last call. Call it periodically while a read is unanswered.
+   *
+   * @param mayLackQuorum whether the absence of other nodes may be why this one does not answer
+   */
+  void sampleSilence(boolean mayLackQuorum) {
+    long nowMillis = context.getClockMillis();
+    this.mayLackQuorum = mayLackQuorum;
+    quorumLossMillis += mayLackQuorum ? nowMillis - silenceSampleMillis : 0;
+    silenceSampleMillis = nowMillis;
+    long restartMillis = supervisor.findRestartMillis(name).orElse(Long.MIN_VALUE);
+    if (restartMillis > silenceStartMillis) {
+      restartSilence(restartMillis);
+    }
+  }
+
   /**
    * Has another machine try a node that leaves a key unread. After the timeout its status is final.
-   *
-   * @param mayLackQuorum whether the loss of other nodes may be why this one does not answer
    */
-  void finishPass(long passStartMillis, WorkerTasks tasks, boolean mayLackQuorum) {
+  void finishPass(long passStartMillis, WorkerTasks tasks) {
     lastFailedHosts =
         answeredByHost.keySet().stream()
             .filter(host -> !answeredByHost.getOrDefault(host, true))
@@ -153,10 +184,9 @@ final class SweptNode {
     if (!lastFailedHosts.isEmpty()) {
       unansweredHosts.removeIf(host -> answeredByHost.getOrDefault(host, false));
       // It is not to blame if the harness may keep it down, or if only one route to it failed.
-      OptionalLong restartMillis = supervisor.findRestartMillis(name);
+      boolean isExcused = mayLackQuorum || supervisor.isInterrupted(name);
       boolean isConfirmed =
-          !mayLackQuorum
-              && (restartMillis.isPresent() || !supervisor.isInterrupted(name))
+          !isExcused
               && (!context.host().getManifest().usesFleet()
                   || unansweredHosts.stream().filter(repeatedlyFailedHosts::contains).count() > 1
                   || !supervisor.pollReadiness(name, firstUnansweredMillis));
@@ -165,7 +195,7 @@ final class SweptNode {
           Math.max(
               context.getTimeouts().recovery().toMillis(),
               2 * context.getTimeouts().agent().toMillis());
-      long sinceMillis = Math.max(firstUnansweredMillis, restartMillis.orElse(Long.MIN_VALUE));
+      long sinceMillis = silenceStartMillis + (isExcused ? 0 : quorumLossMillis);
       if (timedOut || passStartMillis - sinceMillis >= timeoutMillis || status == Status.FAILED) {
         setStatus(
             isConfirmed ? Status.FAILED : Status.NOT_CHECKED,

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
  * The rules of docs/outcome.md, applied to what really happened in a run that started its workload.
@@ -90,8 +91,7 @@ record ExpectedFindings(RunTruth truth) {
             || database.hasOccurred(DatabaseDefect.LOSES_WRITES_IN_REBOOT);
     boolean isUnconverged =
         hidesAppends(database)
-            || (isDiverged(node)
-                && !isRepairedByReboot(node)
+            || ((staysBroken(node) || hasDefectiveReads(node))
                 && !mayReadKeyElsewhere(node)
                 && !isBrokenAfterSweep(database)
                 && (!truth.mayBeExempt(node) || (sweeps() && wasSeenToLag(node))));
@@ -103,7 +103,7 @@ record ExpectedFindings(RunTruth truth) {
     SimulatedDatabase database = node.database();
     return database.hasUnreadableKey(node.index())
         && !truth.run.readsEveryKeyOnEveryNode()
-        && !truth.isBroken(node)
+        && !staysBroken(node)
         && !database.hasOccurred(DatabaseDefect.REFUSES_READS)
         && !(database.canReadDefectiveNode() && database.lacksRecentAppend());
   }
@@ -130,6 +130,10 @@ record ExpectedFindings(RunTruth truth) {
             && !truth.hasFailure(database.getDefectMillis(), truth.endMillis, _ -> true)
             && truth.canCommit(database) == Certainty.YES,
         hangs);
+  }
+
+  private boolean staysBroken(Node node) {
+    return truth.isBroken(node) && !isRepairedByReboot(node);
   }
 
   /** Returns whether a reboot ended the node's hang before its time to answer was over. */
@@ -327,7 +331,7 @@ record ExpectedFindings(RunTruth truth) {
             && !truth.isBroken(node)
             && (truth.mayBeExempt(node)
                 || isStuck(node) != NO
-                || (isDiverged(node) && isListedAsStuck(node)));
+                || ((isDiverged(node) || lacksAppend(node)) && isListedAsStuck(node)));
     // The fault may have been stuck during the sweep, and have healed only after it.
     boolean healsLate =
         (truth.hasLateFailure(InjectedFailure::isLong)
@@ -339,6 +343,7 @@ record ExpectedFindings(RunTruth truth) {
                             && truth.observer.lateHealIds.contains(fault.id()));
     return needsWrites
         || (truth.losesHalfOfNodes(database) && (!database.pinsReads || isDiverged(node)))
+        || isSilentWithoutQuorum(node)
         || healsLate
         || isCutShort
         || endsBeforeLastPage(database)
@@ -346,6 +351,39 @@ record ExpectedFindings(RunTruth truth) {
         || (node.isDefective()
             && (database.cutOffMachine != null || isDiverged(node))
             && truth.hasLateFailure(failure -> hindersReads(failure, node)));
+  }
+
+  /**
+   * Returns whether the node did not answer when half of its cluster was down or without an agent,
+   * at least {@code timeouts.recovery} after the workload.
+   */
+  private boolean isSilentWithoutQuorum(Node node) {
+    SimulatedDatabase database = node.database();
+    long recoveryMillis = truth.run.configuration.timeouts().recovery().toMillis();
+    return (isDiverged(node) || (!database.pinsReads && missesRecovery(node)))
+        && streamTicks(truth.observer.workloadEndMillis + recoveryMillis, truth.endMillis)
+            .anyMatch(
+                millis ->
+                    2 * truth.streamNodes(database).filter(other -> isAbsent(other, millis)).count()
+                        >= database.nodeCount);
+  }
+
+  private boolean isAbsent(Node node, long timeMillis) {
+    return !isRunning(node, timeMillis)
+        || truth
+            .observer
+            .getSamples(node.machine())
+            .agentAway()
+            .containsAny(timeMillis, timeMillis);
+  }
+
+  private boolean isRunning(Node node, long timeMillis) {
+    return truth.getSamples(node).running().containsAny(timeMillis, timeMillis);
+  }
+
+  private static LongStream streamTicks(long fromMillis, long toMillis) {
+    return LongStream.iterate(
+        fromMillis, millis -> millis <= toMillis, millis -> millis + SimulatedFleet.TICK_MILLIS);
   }
 
   private boolean mayBeOnlyReadNode(Node node) {
@@ -493,9 +531,29 @@ record ExpectedFindings(RunTruth truth) {
     return truth.isBroken(truth.getDefectiveNode(database))
         && truth
             .streamNodes(database)
-            .filter(node -> !node.isDefective() && missesRecovery(node))
+            .filter(node -> !node.isDefective() && isRebooted(node))
             .filter(node -> truth.isLost(node.machine()) == NO)
-            .anyMatch(this::isRebooted);
+            .anyMatch(this::missesRecoveryWithRunningMajority);
+  }
+
+  /**
+   * Returns whether the node was not ready for {@code timeouts.recovery} after the workload, while
+   * it and a majority of its cluster ran.
+   */
+  private boolean missesRecoveryWithRunningMajority(Node node) {
+    SimulatedDatabase database = node.database();
+    TickSet unready = new TickSet();
+    long startMillis = truth.observer.workloadEndMillis;
+    streamTicks(startMillis, truth.endMillis)
+        .filter(millis -> isRunning(node, millis))
+        .filter(millis -> !truth.getSamples(node).ready().containsAny(millis, millis))
+        .filter(
+            millis ->
+                2 * truth.streamNodes(database).filter(other -> isRunning(other, millis)).count()
+                    > database.nodeCount)
+        .forEach(millis -> unready.addSample(millis, true));
+    return unready.measureLongestMillis(startMillis, truth.endMillis, true)
+        >= truth.run.configuration.timeouts().recovery().toMillis() - RunTruth.DETECTION_MILLIS;
   }
 
   private boolean isRebooted(Node node) {
@@ -544,13 +602,15 @@ record ExpectedFindings(RunTruth truth) {
 
   /** Returns whether the node lacks appends for good, or does not serve, and a sweep can tell. */
   private boolean isDiverged(Node node) {
+    return truth.isBroken(node) || hasDefectiveReads(node);
+  }
+
+  /** Returns whether the node's reads fail or lack appends even while it serves. */
+  private boolean hasDefectiveReads(Node node) {
     SimulatedDatabase database = node.database();
-    if (!node.isDefective()) {
-      return false;
-    }
-    return truth.isBroken(node)
-        || (failsReads(node) && !database.hasUnreadableNode)
-        || (database.canReadDefectiveNode() && database.lacksRecentAppend());
+    return node.isDefective()
+        && ((failsReads(node) && !database.hasUnreadableNode)
+            || (database.canReadDefectiveNode() && database.lacksRecentAppend()));
   }
 
   Certainty failsToConverge(SimulatedDatabase database) {
@@ -572,7 +632,7 @@ record ExpectedFindings(RunTruth truth) {
       boolean wasBroken = database.brokenMillis >= truth.observer.workloadEndMillis;
       return Certainty.of(false, wasBroken || (hidesAppend && database.canReadDefectiveNode()));
     }
-    if (isRepairedByReboot(node)) {
+    if (isRepairedByReboot(node) && !hasDefectiveReads(node)) {
       // A sweep before the heal may have waited for longer.
       return Certainty.of(false, truth.healed);
     }

@@ -63,9 +63,8 @@ class RunSimulationTest {
   @ExpectedToFail(value = "the violations are not diagnosed", withExceptions = AssertionError.class)
   void undiagnosedSchedulesKeepTheInvariants() {
     LongStream.of(
-            3_503_498, 3_511_295, 3_511_707, 3_512_751, 3_527_077, 3_541_195, 3_542_466, 3_544_743,
-            3_561_181, 3_562_552, 3_564_084, 3_567_547, 3_568_453, 3_575_374, 3_576_182, 3_584_174,
-            3_587_775, 3_588_293)
+            3_511_295, 3_512_751, 3_527_077, 3_541_195, 3_542_466, 3_561_181, 3_562_552, 3_575_374,
+            3_576_182, 3_588_293)
         .forEach(RunSimulationTest::assertNoVariedViolation);
   }
 
@@ -272,6 +271,16 @@ class RunSimulationTest {
   @Test
   void stalledNodeWhoseFaultBecomesStuckIsLagging() {
     assertNoVariedViolation(3_319_682);
+  }
+
+  @Test
+  void correctNodeWhoseFaultBecomesStuckAfterAnIncompleteReadIsLagging() {
+    assertNoVariedViolation(3_564_084);
+  }
+
+  @Test
+  void rebootThatEndsAHangLeavesUnreadableKeysAFailure() {
+    assertNoVariedViolation(3_511_707);
   }
 
   @Test

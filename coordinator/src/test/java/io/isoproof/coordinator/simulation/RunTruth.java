@@ -13,12 +13,16 @@ import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** What happened to the machines and nodes of a finished run, whatever the harness says. */
 final class RunTruth {
   /** The harness notices a failure or a repair within this time after any timeout. */
   static final long DETECTION_MILLIS = 5_000;
+
+  /** The time to move a worker process that gets no answer, and to sweep with its successor. */
+  private static final long MOVED_SWEEP_MILLIS = 20_000;
 
   /** One database node, wherever it ran. */
   record Node(String name, SimulatedDatabase database, int index, SimulatedMachine machine) {
@@ -240,17 +244,35 @@ final class RunTruth {
   }
 
   /**
-   * Returns whether every worker machine with a route to the only node fails for the whole probe.
+   * Returns whether no worker machine with a route to the only node can take a process for {@link
+   * #MOVED_SWEEP_MILLIS} within the probe's timeout.
    */
   private boolean lacksRouteToOnlyNode(SimulatedDatabase database) {
-    long deadlineMillis =
-        observer.attemptStartMillis + run.configuration.timeouts().recovery().toMillis();
-    return database.nodeCount == 1
-        && database.cutOffMachine != null
-        && listWorkerMachines(
-                Math.min(endMillis, deadlineMillis - DETECTION_MILLIS), deadlineMillis)
-            .stream()
-            .allMatch(database.cutOffMachine::equals);
+    if (database.nodeCount > 1
+        || database.cutOffMachine == null
+        || database.cutOffMachine.equals(getDefectiveNode(database).machine())) {
+      return false;
+    }
+    long recoveryMillis = run.configuration.timeouts().recovery().toMillis();
+    return LongStream.iterate(
+            0, millis -> millis + MOVED_SWEEP_MILLIS <= recoveryMillis, millis -> millis + 1_000)
+        .map(millis -> observer.attemptStartMillis + millis)
+        .noneMatch(
+            millis ->
+                listWorkerMachines(millis, millis + MOVED_SWEEP_MILLIS).stream()
+                    .anyMatch(
+                        machine ->
+                            !machine.equals(database.cutOffMachine)
+                                && !isAvoided(machine, millis)));
+  }
+
+  /** A machine on which workers could not start or record gets none for half of the timeout. */
+  private boolean isAvoided(SimulatedMachine machine, long timeMillis) {
+    return hasFailure(
+        timeMillis - run.configuration.timeouts().recovery().toMillis() / 2,
+        timeMillis,
+        failure ->
+            failure.isLong() && failure.stopsWorkers(machine) && !failure.hidesAgent(machine));
   }
 
   /** Returns the machines on which no long failure stops workers at any time in the range. */

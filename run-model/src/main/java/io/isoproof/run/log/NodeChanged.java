@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param failed whether the node ended as no correct one does
  * @param dataLost whether the node's directory is not this run's, so that it stays down
  * @param stopUnobserved whether a requested stop ended, and its agent could not learn how
+ * @param agentClockMillis for {@link NodeState#UNOBSERVED}, the time of {@code elapsedMillis} on
+ *     the clock of the agent's journal. Null if that is unknown, and for other states.
  */
 public record NodeChanged(
     long timeMillis,
@@ -24,7 +26,8 @@ public record NodeChanged(
     String reason,
     boolean failed,
     boolean dataLost,
-    boolean stopUnobserved)
+    boolean stopUnobserved,
+    @Nullable Long agentClockMillis)
     implements ControlRecord {
   public NodeChanged(
       long timeMillis,
@@ -36,7 +39,18 @@ public record NodeChanged(
       String reason,
       boolean failed,
       boolean dataLost) {
-    this(timeMillis, elapsedMillis, node, agent, state, eventId, reason, failed, dataLost, false);
+    this(
+        timeMillis,
+        elapsedMillis,
+        node,
+        agent,
+        state,
+        eventId,
+        reason,
+        failed,
+        dataLost,
+        false,
+        null);
   }
 
   /** Returns whether the node's server ended on its own or abnormally. */
