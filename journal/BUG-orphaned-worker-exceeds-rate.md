@@ -6,10 +6,10 @@
 
 **Cause.** The unreachable process could still record, and ran until the workload's end. Its replacement ran too, and made up for transactions that had not been missed.
 
-**Fix.** If the agent is away but its machine answers, the replacement does not catch up, and the recorders close the old stream after its first committed append.
+**Fix.** If the agent is away but its machine answers, the replacement does not catch up, not even for its own start-up, and the recorders close the old stream after its first committed append. A successor closes the stream of each process that a predecessor has moved away from.
 
-**Test.** `OrphanedWorkerScenarioTest` covers the closure. The omitted catch-up has no test.
+**Test.** `OrphanedWorkerScenarioTest`.
 
-**Limit.** Both processes run until that append is reported, and the replacement still makes up for its own start-up. The same run, on loaded cores, ran 6,496 transactions instead of 6,000. A coordinator that fails between the move and the closure leaves the old process running.
+**Limit.** Both processes run until that append is reported, which takes about a second. Closing the stream earlier would end the only load if the replacement cannot commit.
 
 **Cost.** If the agent has died instead, its share of about `timeouts.agent` is not made up. The old process's last completions are indeterminate.

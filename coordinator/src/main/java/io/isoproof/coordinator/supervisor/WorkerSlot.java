@@ -76,6 +76,9 @@ public final class WorkerSlot {
   /** When the process last committed, or had a known reason not to. */
   private long commitMillis;
 
+  /** Whether an orphaned incarnation may still run this slot's share of the rate. */
+  private boolean mayOrphanRun;
+
   private boolean failedSinceCommit;
   private boolean movedSinceCommit;
   private int streamId = -1;
@@ -123,7 +126,7 @@ public final class WorkerSlot {
     return List.copyOf(formerStreamIds);
   }
 
-  /** Returns the former streams whose agents were away while their machines still answered. */
+  /** Returns the former streams whose processes may run where no request can stop them. */
   Set<Integer> listOrphanedStreamIds() {
     return Set.copyOf(orphanedStreamIds);
   }
@@ -157,7 +160,15 @@ public final class WorkerSlot {
     return Optional.ofNullable(agentName).flatMap(context.fleet()::findReadyAgent);
   }
 
-  void applyAssignment(ControlRecord.WorkerAssigned assignment) {
+  /** Applies a predecessor's {@code assignment}. A process that it has moved away from may still run. */
+  void inheritAssignment(ControlRecord.WorkerAssigned assignment) {
+    if (agentName != null && !agentName.equals(assignment.agent())) {
+      orphanedStreamIds.add(streamId);
+    }
+    applyAssignment(assignment);
+  }
+
+  private void applyAssignment(ControlRecord.WorkerAssigned assignment) {
     if (streamId >= 0) {
       formerStreamIds.add(streamId);
     }
@@ -182,9 +193,8 @@ public final class WorkerSlot {
     if (agentName != null
         && context.isAgentAway(agentName)
         && !context.machines().isSilent(agentName)) {
-      // The process may still run at its rate, and catching up would then exceed the target.
       orphanedStreamIds.add(streamId);
-      resetLag();
+      mayOrphanRun = true;
     }
     applyAssignment(assignment);
     isStarting = true;
@@ -249,7 +259,10 @@ public final class WorkerSlot {
     if (status == null || !newStatus.recordingStalled() || newStatus.majorityReplied()) {
       resetRecordingStall();
     }
-    if (targetRate > 0) {
+    if (mayOrphanRun) {
+      resetLag(); // Catching up would exceed the target rate.
+      mayOrphanRun = newStatus.appendOkCount() == 0;
+    } else if (targetRate > 0) {
       long count =
           newStatus.countTransactions() - (status == null ? 0 : status.countTransactions());
       scheduleMillis = Math.min((double) statusMillis, scheduleMillis + 1_000 * count / targetRate);

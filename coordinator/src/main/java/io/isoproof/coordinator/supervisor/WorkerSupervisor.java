@@ -75,7 +75,7 @@ public final class WorkerSupervisor {
       WorkerSlot process = processes.get(assignment.processIndex());
       metrics.addInheritedStream(process.getStreamId(), assignment.previousRecordedCount());
       metrics.addInheritedStream(assignment.streamId(), 0);
-      process.applyAssignment(assignment);
+      process.inheritAssignment(assignment);
       processesByStream.put(assignment.streamId(), process);
       metrics.assignCluster(assignment.streamId(), process.getClusterIndex());
     }
@@ -379,14 +379,16 @@ public final class WorkerSupervisor {
       if (process == null || !agent.isReady()) {
         continue;
       }
-      if (process.findAgentName().filter(agent.getName()::equals).isPresent()) {
+      boolean isAssignedAgent = process.findAgentName().filter(agent.getName()::equals).isPresent();
+      if (isAssignedAgent && process.getStreamId() == status.streamId()) {
         process.updateStatus(status, backlogEndMillis);
         if (status.appendOkCount() > 0) {
           recorders.closeWorkerStreams(process.listOrphanedStreamIds());
         }
         enforceMode(process, status.phase());
-      } else {
-        // The process was replaced while its agent was unreachable or cut off.
+      } else if (!isAssignedAgent || context.getClockMillis() >= backlogEndMillis) {
+        // The process was replaced while its agent was unreachable or cut off. The request names
+        // its replacement on the same agent too, so a delayed status must not cause it.
         agent.postRequest(new AgentRequest.StopProcess(process.getName(), STOP_TIMEOUT));
       }
     }

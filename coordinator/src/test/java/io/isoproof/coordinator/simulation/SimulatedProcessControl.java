@@ -126,6 +126,7 @@ final class SimulatedProcessControl implements ProcessControl {
     }
     if (message instanceof WorkerRequest.Start start) {
       run.observeWorkerStart(start.originClockMillis());
+      run.lastStartLagMillis = start.lagMillis();
     }
     process.receiveMessage(message);
   }

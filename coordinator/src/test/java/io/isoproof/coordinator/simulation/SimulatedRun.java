@@ -96,6 +96,9 @@ final class SimulatedRun {
   /** Whether a majority of the recorders was active when a heal began. */
   boolean hadRecorderMajorityAtHeal;
 
+  /** For how long the worker process that was started last is to catch up. */
+  long lastStartLagMillis;
+
   /** By how much the successors have delayed the plan in total. */
   long clockPauseMillis;
 
