@@ -160,7 +160,10 @@ public final class WorkerSlot {
     return Optional.ofNullable(agentName).flatMap(context.fleet()::findReadyAgent);
   }
 
-  /** Applies a predecessor's {@code assignment}. A process that it has moved away from may still run. */
+  /**
+   * Applies a predecessor's {@code assignment}. A process that it has moved away from may still
+   * run.
+   */
   void inheritAssignment(ControlRecord.WorkerAssigned assignment) {
     if (agentName != null && !agentName.equals(assignment.agent())) {
       orphanedStreamIds.add(streamId);

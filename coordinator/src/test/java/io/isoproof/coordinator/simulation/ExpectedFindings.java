@@ -451,13 +451,14 @@ record ExpectedFindings(RunTruth truth) {
     SimulatedDatabase database = node.database();
     boolean lacksQuorum =
         (truth.canCommit(database) != Certainty.YES && missesRecovery(node))
-            || (database.cutOffMachine != null && truth.failures.size() > 1);
+            || (database.cutOffMachine != null
+                && truth.failures.size() > 1
+                && !database.hasOccurred(DatabaseDefect.HANGS));
     boolean isTarget =
         truth.log.getFaults().stream()
             .anyMatch(fault -> fault.specification().targets().contains(node.name()));
     if (!node.isDefective() || database.brokenMillis < 0) {
-      return Certainty.of(
-          false, isTarget && lacksQuorum && !database.hasOccurred(DatabaseDefect.HANGS));
+      return Certainty.of(false, isTarget && lacksQuorum);
     }
     return Certainty.of(
         database.isBrokenByFault

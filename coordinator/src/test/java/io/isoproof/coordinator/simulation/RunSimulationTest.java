@@ -15,7 +15,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunSimulationTest {
   private static final int SCHEDULE_COUNT = Integer.getInteger("isoproof.runScheduleCount", 1_000);
@@ -57,15 +56,6 @@ class RunSimulationTest {
     if (!violations.isEmpty()) {
       throw violations.getFirst();
     }
-  }
-
-  @Test
-  @ExpectedToFail(value = "the violations are not diagnosed", withExceptions = AssertionError.class)
-  void undiagnosedSchedulesKeepTheInvariants() {
-    LongStream.of(
-            3_511_295, 3_512_751, 3_527_077, 3_541_195, 3_542_466, 3_561_181, 3_562_552, 3_575_374,
-            3_576_182, 3_588_293)
-        .forEach(RunSimulationTest::assertNoVariedViolation);
   }
 
   /** Random schedules reach some of these combinations only once in tens of thousands. */
@@ -316,6 +306,45 @@ class RunSimulationTest {
   @Test
   void faultIsSkippedWhileAgentsCheckATargetBehindABrokenRoute() {
     assertNoVariedViolation(3_419_522);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_561_181, 3_588_293})
+  void localRunNeedsAHealIfThePartitionOfItsOnlyWorkerIsStuck(long seed) {
+    assertNoVariedViolation(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_512_751, 3_612_680})
+  void faultAwaitsTheRecoveryFromALateFault(long seed) {
+    assertNoVariedViolation(seed);
+  }
+
+  @Test
+  void faultAfterAPauseOfThePlanFollowsTheRecovery() {
+    assertNoVariedViolation(3_576_182);
+  }
+
+  @Test
+  void faultIsSkippedWhileAFullDiskBlocksTheHealOfAnUnansweredFault() {
+    assertNoVariedViolation(3_562_552);
+  }
+
+  @Test
+  void sweepAwaitsAClusterThatHasLostExactlyHalfOfItsNodes() {
+    assertNoVariedViolation(3_511_295);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_541_195, 3_575_374})
+  void recorderThatHasJustRestartedIsNoPartOfAnActiveMajority(long seed) {
+    assertNoVariedViolation(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_809_538, 3_816_800})
+  void faultOfAHungDatabaseIsStuckOnATargetWithoutQuorum(long seed) {
+    assertNoVariedViolation(seed);
   }
 
   @Test
