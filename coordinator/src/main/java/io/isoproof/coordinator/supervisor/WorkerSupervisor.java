@@ -141,12 +141,17 @@ public final class WorkerSupervisor {
   public boolean canResumeWorkload() {
     return mode == Mode.CLOSED
         || knowsWorkloadTime()
-        || streamClusters()
+        || IntStream.range(0, context.countClusters())
             .allMatch(
-                cluster ->
-                    cluster.stream().anyMatch(WorkerSlot::isResponsive)
-                        || (cluster.stream().allMatch(WorkerSlot::hasLostMachine)
-                            && agents.listCandidates().isEmpty()));
+                index ->
+                    listClusterProcesses(index).stream().anyMatch(WorkerSlot::isResponsive)
+                        || hasLostAllMachines(index));
+  }
+
+  /** Returns whether the cluster's processes are on lost machines, and no agent can take them. */
+  public boolean hasLostAllMachines(int clusterIndex) {
+    return listClusterProcesses(clusterIndex).stream().allMatch(WorkerSlot::hasLostMachine)
+        && agents.listCandidates().isEmpty();
   }
 
   /** Returns whether a responsive process reports the time since the workload's start. */

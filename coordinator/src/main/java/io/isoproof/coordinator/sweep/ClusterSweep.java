@@ -282,7 +282,16 @@ public final class ClusterSweep {
     return supervisors
         .recorders()
         .findRecordingFailure()
-        .or(() -> listActiveNodes().isEmpty() ? Optional.of(name + NO_NODE_ANSWERS) : failure);
+        .or(() -> listActiveNodes().isEmpty() ? Optional.of(name + NO_NODE_ANSWERS) : failure)
+        .or(this::findWorkerLoss);
+  }
+
+  /** A run waits for a worker machine only while its verdict depends on the sweep. */
+  private Optional<String> findWorkerLoss() {
+    return !supervisors.checker().listAnomalyTypes().isEmpty()
+            && supervisors.workers().hasLostAllMachines(clusterIndex)
+        ? Optional.of(name + " had no worker process, because all worker machines are lost")
+        : Optional.empty();
   }
 
   private Optional<String> findCommitFailure(String problem) {

@@ -31,6 +31,10 @@ class AnnouncedAnomalyScenarioTest {
 
       assertThat(run.getStartMillis(RunPhase.HEALING) - run.getStartMillis(RunPhase.RUNNING))
           .isLessThan(120_000);
+      assertThat(run.getStartMillis(RunPhase.SEALING) - run.getStartMillis(RunPhase.HEALING))
+          .as(simulator::formatTrace)
+          .isLessThan(15_000);
+      assertThat(run.findOutcome().orElseThrow().kind()).isEqualTo(RunOutcome.Kind.INVALID);
     }
   }
 
