@@ -79,6 +79,14 @@ public interface ControlClient extends AutoCloseable {
   /** Returns bounds that cover every batch recorded before this call. Needs no epoch. */
   CompletableFuture<WorkerStreams> getWorkerStreams(Duration timeout);
 
+  /**
+   * Returns whether a majority of the recorders, not counting {@code excludedIndex}, each hold
+   * {@code workerLengths} and every control record that this client has read or recorded. They need
+   * not be active. Requires an epoch, and does not fail on timeout.
+   */
+  CompletableFuture<Boolean> verifyCopies(
+      int excludedIndex, Map<Integer, Long> workerLengths, Duration timeout);
+
   @Override
   void close();
 }

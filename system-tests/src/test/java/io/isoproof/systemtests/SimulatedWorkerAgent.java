@@ -159,7 +159,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               0,
               0,
               0,
-              false);
+              false,
+              0);
       sendRequest(
           connection,
           new CoordinatorRequest.Report(

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockMillis the process's monotonic clock
  * @param workloadMillis the time since the run's workload began, or 0 before this process joins it
  * @param hasReceivedRequest if true, the process ignores any further {@link WorkerRequest.Start}
+ * @param recordedBatchCount this stream's batches that a majority has acknowledged
  */
 public record WorkerStatus(
     int streamId,
@@ -37,7 +38,8 @@ public record WorkerStatus(
     long appendOkCount,
     long clockMillis,
     long workloadMillis,
-    boolean hasReceivedRequest) {
+    boolean hasReceivedRequest,
+    long recordedBatchCount) {
   public boolean hasCompletedTask(long taskId) {
     return lastResult != null && lastResult.taskId() == taskId;
   }

@@ -35,7 +35,8 @@ class ActivityTrackerTest {
             appendOkCount,
             second * 1000L,
             0,
-            true);
+            true,
+            0);
     tracker
         .addStatus(status, okCount - appendOkCount)
         .ifPresent(activity -> records.add(WorkerActivity.decodeJson(activity.encodeJson())));

@@ -17,6 +17,7 @@ import io.isoproof.recorder.protocol.Quorums;
 import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.log.ControlRecord.RecorderReplaced;
+import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.placement.Placement.Location;
 import io.isoproof.transport.Addresses;
@@ -52,6 +53,7 @@ final class RecorderReplacer {
   private final RunContext context;
   private final ControlClient client;
   private final RecorderWatchdog watchdog;
+  private final RecorderCopyVerifier copyVerifier;
   private final boolean hasPredecessor;
 
   /** When each recorder was placed, or was last seen not to be failing, by the running clock. */
@@ -64,10 +66,7 @@ final class RecorderReplacer {
   private final long[] activeMillis;
 
   private final Set<Location> locationsWithoutSpare = new HashSet<>();
-
-  /** The moves that this coordinator made when the replaced disk cannot have had an only copy. */
-  private final Set<RecorderLocation> verifiedMoves = new HashSet<>();
-
+  private final Set<Location> locationsWithRequiredDisk = new HashSet<>();
   private final Throttle stopThrottle;
 
   /** Null until this coordinator can append to the log. */
@@ -82,6 +81,7 @@ final class RecorderReplacer {
     this.context = context;
     this.client = client;
     watchdog = new RecorderWatchdog(context);
+    copyVerifier = new RecorderCopyVerifier(context, client);
     this.hasPredecessor = hasPredecessor;
     workingMillis = new long[getLocations().size()];
     Arrays.fill(workingMillis, context.loop().getRunningMillis());
@@ -89,9 +89,14 @@ final class RecorderReplacer {
     stopThrottle = context.createThrottle(STOP_TIMEOUT);
   }
 
-  /** Logs each replacement from now on, and those so far that {@code logged} lacks. */
-  void startLogging(List<RecorderReplaced> logged) {
-    loggedLocations = new HashSet<>(logged.stream().map(RecorderReplaced::location).toList());
+  /** Logs each replacement from now on, and those so far that {@code predecessorLog} lacks. */
+  void startLogging(RunLog predecessorLog) {
+    copyVerifier.addAssignments(predecessorLog.getWorkerAssignments());
+    loggedLocations =
+        new HashSet<>(
+            predecessorLog.getRecorderReplacements().stream()
+                .map(RecorderReplaced::location)
+                .toList());
     logReplacements();
   }
 
@@ -120,6 +125,7 @@ final class RecorderReplacer {
       statuses.stream()
           .filter(RecorderSupervisor::isActive)
           .forEach(status -> activeMillis[status.index()] = nowMillis);
+      copyVerifier.readFinalLengths();
     }
     boolean firstStart = isFirstStart(statuses);
     for (RecorderStatus status : statuses) {
@@ -211,20 +217,30 @@ final class RecorderReplacer {
    * Only an active recorder has proven that its disk is not an old copy. Unless a majority of the
    * others is active, recorder {@code index} may have the only copy of recorded batches. It is then
    * awaited until twice {@code timeouts.agent} remains of {@code timeouts.recorder-majority}, in
-   * which a replacement can start.
+   * which a replacement can start, and without limit unless the others' copies are verified.
    */
   private boolean isDiskAwaited(int index, List<RecorderStatus> statuses) {
+    if (isMajority(statuses, peer -> peer.index() != index && RecorderSupervisor.isActive(peer))) {
+      return false;
+    }
+    boolean verified = copyVerifier.pollVerification(index, statuses);
     Duration timeout =
         context
             .getTimeouts()
             .recorderMajority()
             .minus(context.getTimeouts().agent().multipliedBy(2));
-    return !hasActiveMajorityWithout(index, statuses)
-        && context.loop().getRunningMillis() - activeMillis[index] < timeout.toMillis();
-  }
-
-  private static boolean hasActiveMajorityWithout(int index, List<RecorderStatus> statuses) {
-    return isMajority(statuses, peer -> peer.index() != index && RecorderSupervisor.isActive(peer));
+    if (context.loop().getRunningMillis() - activeMillis[index] < timeout.toMillis()) {
+      return true;
+    }
+    Location location = getLocations().get(index);
+    if (!verified
+        && context.host().getManifest().usesFleet()
+        && locationsWithRequiredDisk.add(location)) {
+      context.printMessage(
+          "recorder %s is not replaced, because it may have the only copy of recorded operations. Restore agent %s, with an empty directory only if its disk is lost"
+              .formatted(location.name(), location.agent()));
+    }
+    return !verified;
   }
 
   private static boolean isMajority(
@@ -244,11 +260,6 @@ final class RecorderReplacer {
       AgentDescription agent = spare.get();
       String address = Addresses.format(agent.host(), agent.firstPort() + index);
       var location = new RecorderLocation(address, failed.placementEpoch() + 1, agent.name());
-      if (firstStart || hasActiveMajorityWithout(index, statuses)) {
-        verifiedMoves.add(location);
-      } else {
-        verifiedMoves.remove(location);
-      }
       // Only at the first start may no other recorder answer.
       if (statuses.stream()
           .noneMatch(peer -> peer.index() != index && RecorderSupervisor.isReachable(peer))) {
@@ -350,17 +361,13 @@ final class RecorderReplacer {
   }
 
   private void logReplacements() {
-    RecorderPlacement placement = context.getPlacement().toRecorderPlacement();
-    for (int index = 0; index < workingMillis.length; index++) {
-      Location location = getLocations().get(index);
+    for (Location location : getLocations()) {
       if (location.placementEpoch() > 0
           && loggedLocations != null
           && loggedLocations.add(location)) {
-        boolean unverifiedDisks = !verifiedMoves.contains(placement.getLocation(index));
         context
             .log()
-            .appendRecord(
-                new RecorderReplaced(context.getWallTimeMillis(), location, unverifiedDisks));
+            .appendRecord(new RecorderReplaced(context.getWallTimeMillis(), location, false));
       }
     }
   }

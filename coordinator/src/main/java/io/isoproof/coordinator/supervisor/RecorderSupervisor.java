@@ -86,7 +86,7 @@ public final class RecorderSupervisor {
 
   /** Logs replacements of recorders, except those that {@code predecessorLog} has. */
   public void startLogging(RunLog predecessorLog) {
-    replacer.startLogging(predecessorLog.getRecorderReplacements());
+    replacer.startLogging(predecessorLog);
   }
 
   /** Notes that a majority has just answered, which the next status poll may not show yet. */

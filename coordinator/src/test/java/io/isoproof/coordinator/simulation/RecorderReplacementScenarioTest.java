@@ -5,21 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.SimulatedRecorders.RecorderProcess;
-import io.isoproof.history.ControlRecord;
-import io.isoproof.history.PossibleLoss;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.ScheduleOptions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recorders that stop answering, in a simulated fleet run of 120 s with a standby. */
 class RecorderReplacementScenarioTest {
@@ -68,13 +67,19 @@ class RecorderReplacementScenarioTest {
   @ParameterizedTest
   @ValueSource(strings = {"r2", "r2 r3"})
   void intactDiskIsAwaitedWhileARestartedPeerMayHaveAnOldOne(String restartedNames) {
-    verifyThatIntactDiskIsKept(25_000, restartedNames.split(" ", -1));
+    SimulatedRun run = startRun(1);
+    scheduleOutage(run, 25_000, restartedNames.split(" ", -1));
+
+    verifyThatNoRecorderMoves(run);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void intactDiskIsKeptAfterALongOutageWhileARestartedPeerMayHaveAnOldOne() {
-    verifyThatIntactDiskIsKept(40_000, "r2", "r3");
+    SimulatedRun run = startRun(1);
+    scheduleOutage(run, 40_000, "r2", "r3");
+    run.scheduleInPhase(RunPhase.RUNNING, 110_500, this::killFirstWorker);
+
+    verifyThatNoRecorderMoves(run);
   }
 
   @Test
@@ -94,32 +99,92 @@ class RecorderReplacementScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void historyShowsAPossibleLossOnlyIfAPeerRestartedBeforeTheMove(boolean peerRestarts) {
+  void lostRecorderMovesOnceTheCopiesOfItsRestartedPeersAreVerified(boolean workerExitedEarlier) {
     SimulatedRun run = startRun(1);
-    new FailureInjector(run)
-        .scheduleMachineFailure(100_000, "recorder-1", FailureKind.CRASH, 3_600_000);
-    if (peerRestarts) {
-      run.scheduleInPhase(RunPhase.RUNNING, 100_500, () -> getRecorder("r2").killProcess());
+    if (workerExitedEarlier) {
+      run.scheduleInPhase(RunPhase.RUNNING, 50_000, this::killFirstWorker);
     }
+    scheduleOutage(run, FailureInjector.PERMANENT, "r2");
 
-    run.awaitEnd();
+    awaitValidOutcome(run);
 
     assertThat(run.readLog().getRecorderReplacements())
-        .singleElement()
-        .extracting(replacement -> new ControlRecord(-1, 0, replacement.encodeJson()))
-        .extracting(PossibleLoss::hasUnverifiedDisks)
-        .isEqualTo(peerRestarts);
+        .extracting(replacement -> replacement.location().name())
+        .containsExactly("r1");
+  }
+
+  @Test
+  void diskIsKeptIfThePeersLackBatchesThatRunningWorkersReport() {
+    SimulatedRun run = startRun(1);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        109_000,
+        () -> run.recorders.oldDiskLengths = run.recorders.getWorkerStreamLengths());
+    scheduleOutage(run, 40_000, "r2", "r3");
+
+    verifyThatNoRecorderMoves(run);
+  }
+
+  @Test
+  void diskIsKeptIfThePeersLackBatchesOfAWorkerThatExitedEarlier() {
+    SimulatedRun run = startRun(1);
+    run.scheduleInPhase(RunPhase.RUNNING, 50_000, this::killFirstWorker);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        111_000,
+        () -> {
+          Map<Integer, Long> lengths = new HashMap<>(run.recorders.getWorkerStreamLengths());
+          lengths.merge(0, -1L, Long::sum);
+          run.recorders.oldDiskLengths = lengths;
+        });
+    scheduleOutage(run, 40_000, "r2", "r3");
+
+    verifyThatNoRecorderMoves(run);
+  }
+
+  @Test
+  void successorKeepsTheDiskThatMayHaveTheOnlyCopyOfItsPredecessorsRecords() {
+    SimulatedRun run = startRun(1);
+    scheduleOutage(run, 40_000, "r2", "r3");
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        110_500,
+        () -> fleet.listenersByMachine.get(fleet.getMachine("coordinator-1")).killProcess());
+
+    verifyThatNoRecorderMoves(run);
+  }
+
+  @Test
+  void healUsesTheDiskThatReturnsAfterTheMajorityTimeout() {
+    SimulatedRun run = startRun(1);
+    run.scheduleInPhase(RunPhase.RUNNING, 110_500, this::killFirstWorker);
+    scheduleOutage(run, 600_000, "r2", "r3");
+    run.awaitEnd();
+    assertThat(run.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.UNKNOWN);
+    assertThat(simulator.formatTrace()).contains("recorder r1 is not replaced");
+
+    simulator.sleepMillis(600_000);
+    assertThat(run.healRun()).isTrue();
+
+    verifyThatNoRecorderMoves(run);
+  }
+
+  private void killFirstWorker() {
+    fleet.listProcesses(SimulatedWorker.class).stream()
+        .filter(worker -> worker.streamId == 0)
+        .forEach(SimulatedProcess::killProcess);
   }
 
   /** The machine of r1 is off for {@code outageMillis}, and other recorders restart meanwhile. */
-  private void verifyThatIntactDiskIsKept(int outageMillis, String... restartedNames) {
-    SimulatedRun run = startRun(1);
+  private void scheduleOutage(SimulatedRun run, int outageMillis, String... restartedNames) {
     new FailureInjector(run)
         .scheduleMachineFailure(110_000, "recorder-1", FailureKind.CRASH, outageMillis);
     for (String name : restartedNames) {
       run.scheduleInPhase(RunPhase.RUNNING, 110_500, () -> getRecorder(name).killProcess());
     }
+  }
 
+  private void verifyThatNoRecorderMoves(SimulatedRun run) {
     awaitValidOutcome(run);
 
     assertThat(run.readLog().getRecorderReplacements()).isEmpty();

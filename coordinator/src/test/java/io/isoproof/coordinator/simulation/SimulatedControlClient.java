@@ -68,6 +68,7 @@ final class SimulatedControlClient implements ControlClient {
                   .skip(recordCount)
                   .forEach(run.observer::observeRecord);
               epoch = takeover.epoch();
+              recorders.replaceControlWriter(coordinator);
               return takeover;
             });
     simulator.scheduleAction(timeout.toMillis(), () -> closed |= !result.isDone());
@@ -206,6 +207,13 @@ final class SimulatedControlClient implements ControlClient {
         .proposeLocation(coordinator, index, location)
         .map(placement -> simulator.completeLater(100, placement))
         .orElseGet(() -> simulator.failLater(100));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> verifyCopies(
+      int excludedIndex, Map<Integer, Long> workerLengths, Duration timeout) {
+    return simulator.completeLater(
+        5, recorders.verifyCopies(coordinator, excludedIndex, workerLengths));
   }
 
   @Override

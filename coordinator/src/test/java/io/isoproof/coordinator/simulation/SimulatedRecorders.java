@@ -10,10 +10,13 @@ import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.log.ControlRecord;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -22,6 +25,9 @@ import java.util.stream.Stream;
  * client needs an active majority, an epoch fences earlier ones, and the seal closes all streams.
  */
 final class SimulatedRecorders {
+  /** How old the statuses and reports behind a move can be. */
+  private static final long MAX_STATUS_AGE_MILLIS = 8_000;
+
   /** A recorder process. */
   final class RecorderProcess extends SimulatedProcess {
     /** Whether it starts a new incarnation at each tick, and so never becomes active. */
@@ -59,6 +65,12 @@ final class SimulatedRecorders {
               || countReachable(this, _ -> true) == processes.length;
       complete |= active;
       hasSeal |= sealed && active && hasMajority(this);
+      if (active && hasActiveMajority()) {
+        writers.removeIf(writer -> !writer.isAlive());
+        writerExitMillis = Long.MAX_VALUE;
+      } else if (writers.stream().anyMatch(writer -> !writer.isAlive())) {
+        writerExitMillis = Math.min(writerExitMillis, simulator.getNowMillis());
+      }
     }
   }
 
@@ -68,6 +80,9 @@ final class SimulatedRecorders {
   /** How often a recorder was started at a location from which it had been moved. */
   int replacedRecorderStartCount;
 
+  /** What the recorders other than r1 hold if their disks are old, or else null. */
+  Map<Integer, Long> oldDiskLengths;
+
   private final RecorderProcess[] processes;
   private final SimulatedHistory history;
   private final List<String> encodedRecords = new ArrayList<>();
@@ -75,6 +90,16 @@ final class SimulatedRecorders {
 
   /** The current epoch's records that only a minority has. A successor may or may not read them. */
   private final List<String> minorityRecords = new ArrayList<>();
+
+  private final Map<Integer, Long> lengthsByStream = new TreeMap<>();
+
+  /**
+   * The processes that have recorded, except those that exited before a majority was last active.
+   */
+  private final Set<SimulatedProcess> writers = new HashSet<>();
+
+  /** When the first of {@link #writers} exited. */
+  private long writerExitMillis = Long.MAX_VALUE;
 
   private int epoch;
   private boolean workerStreamsClosed;
@@ -91,6 +116,7 @@ final class SimulatedRecorders {
     RecorderProcess previous = processes[request.index()];
     if (previous == null || started.location.equals(previous.location)) {
       started.complete = previous != null && previous.complete;
+      started.hasSeal = previous != null && previous.hasSeal;
       processes[request.index()] = started;
     } else if (started.location.compareTo(previous.location) > 0) {
       processes[request.index()] = started;
@@ -115,6 +141,9 @@ final class SimulatedRecorders {
   /** Returns the placement of the recorders that got the proposal, if there are any. */
   Optional<RecorderPlacement> proposeLocation(
       SimulatedProcess client, int index, RecorderLocation location) {
+    assertThat(sealed || client.simulator.getNowMillis() - MAX_STATUS_AGE_MILLIS < writerExitMillis)
+        .as("no recorder moves after a writer has exited without an active majority")
+        .isTrue();
     List<RecorderPlacement> replies = new ArrayList<>();
     for (int peer = 0; peer < processes.length; peer++) {
       if (peer != index && client.canReach(processes[peer])) {
@@ -169,12 +198,27 @@ final class SimulatedRecorders {
     return countReachable(worker, recorder -> recorder.active && recorder.workloadEnded) > 0;
   }
 
-  void addBatch() {
+  /** The new coordinator has read the streams of earlier ones. */
+  void replaceControlWriter(SimulatedProcess coordinator) {
+    writers.removeIf(writer -> !(writer instanceof SimulatedWorker));
+    writers.add(coordinator);
+  }
+
+  void addBatch(SimulatedWorker worker, long streamLength) {
+    writers.add(worker);
+    lengthsByStream.put(worker.streamId, streamLength);
     batchCount++;
   }
 
+  boolean verifyCopies(SimulatedProcess client, int excludedIndex, Map<Integer, Long> lengths) {
+    Map<Integer, Long> storedLengths = oldDiskLengths == null ? lengthsByStream : oldDiskLengths;
+    return isMajority(countReachable(client, peer -> !peer.equals(processes[excludedIndex])))
+        && lengths.entrySet().stream()
+            .allMatch(entry -> entry.getValue() <= storedLengths.getOrDefault(entry.getKey(), 0L));
+  }
+
   Map<Integer, Long> getWorkerStreamLengths() {
-    return Map.of(0, batchCount);
+    return Map.copyOf(lengthsByStream);
   }
 
   int getEpoch() {

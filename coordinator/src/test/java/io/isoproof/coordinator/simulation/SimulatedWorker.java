@@ -56,6 +56,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private TaskResult lastResult;
   private boolean hasReceivedRequest;
   private boolean stopping;
+  private long batchCount;
   private long okCount;
   private long workloadOkCount;
   private long readOkCount;
@@ -154,7 +155,7 @@ final class SimulatedWorker extends SimulatedProcess {
     if (task == null || (!throttled && run.recorders.acceptsBatches(this))) {
       recordingMillis = simulator.getNowMillis();
       if (task != null) {
-        run.recorders.addBatch();
+        run.recorders.addBatch(this, ++batchCount);
         stopping |= task instanceof WorkerRequest.Start && run.recorders.announcesWorkloadEnd(this);
         run.history.activities.addAll(unrecordedActivities);
         unrecordedActivities.clear();
@@ -286,7 +287,8 @@ final class SimulatedWorker extends SimulatedProcess {
             activityTracker == null
                 ? 0
                 : activityTracker.computeWorkloadMillis(simulator.getNowMillis()),
-            hasReceivedRequest);
+            hasReceivedRequest,
+            batchCount);
     if (activityTracker != null) {
       stopping |= activityTracker.isOverdue(status);
       activityTracker

@@ -42,6 +42,7 @@ public final class ControlSession implements StateMachine {
   private final Environment environment;
   private final Votes votes;
   private Fence fence = Fence.NONE;
+  private StreamCounts earlierLengths = StreamCounts.EMPTY;
   private @Nullable Step step;
   private @Nullable ControlStream stream;
   private @Nullable CompletableFuture<Acquisition> acquisition;
@@ -67,6 +68,15 @@ public final class ControlSession implements StateMachine {
 
   public CompletableFuture<Void> append(byte[] payload) {
     return requireStream().append(payload);
+  }
+
+  /**
+   * Returns a new map with the length of each control stream that this session read or recorded.
+   */
+  public Map<Integer, Long> getRecordedLengths() {
+    Map<Integer, Long> lengths = earlierLengths.toMap();
+    lengths.put(StreamIds.getControlStream(fence.epoch()), requireStream().getRecordedLength());
+    return lengths;
   }
 
   public CompletableFuture<SealedLengths> sealRun() {
@@ -118,6 +128,7 @@ public final class ControlSession implements StateMachine {
   }
 
   private CompletableFuture<List<Batch>> readStreams(StreamCounts lengths) {
+    earlierLengths = lengths;
     return runStep(done -> new ReadStreamsStep(recorders, environment, lengths, done));
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ControlStream implements StreamWriter.Listener {
   private final QuorumWriter writer;
   private final NavigableMap<Long, CompletableFuture<Void>> pendingBySequence = new TreeMap<>();
+  private long recordedLength;
   private @Nullable RecordingException failure;
 
   ControlStream(int epoch, List<? extends Endpoint> recorders, Environment environment) {
@@ -29,6 +30,10 @@ final class ControlStream implements StreamWriter.Listener {
 
   StateMachine getWriter() {
     return writer;
+  }
+
+  long getRecordedLength() {
+    return recordedLength;
   }
 
   CompletableFuture<Void> append(byte[] payload) {
@@ -50,6 +55,7 @@ final class ControlStream implements StreamWriter.Listener {
 
   @Override
   public void onAcknowledged(long batchCount, long invocationTotal) {
+    recordedLength = batchCount;
     while (!pendingBySequence.isEmpty() && pendingBySequence.firstKey() < batchCount) {
       pendingBySequence.pollFirstEntry().getValue().complete(null);
     }

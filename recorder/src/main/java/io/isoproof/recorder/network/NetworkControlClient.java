@@ -18,6 +18,7 @@ import io.isoproof.recorder.protocol.Quorums;
 import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** A {@link ControlSession} on an event loop of its own, with a timeout on each operation. */
@@ -136,6 +138,17 @@ public final class NetworkControlClient implements ControlClient {
   }
 
   @Override
+  public CompletableFuture<Boolean> verifyCopies(
+      int excludedIndex, Map<Integer, Long> workerLengths, Duration timeout) {
+    return startOperation(
+        () -> {
+          Map<Integer, Long> lengths = session.getRecordedLengths();
+          lengths.putAll(workerLengths);
+          return requestCopiesFromMajority(excludedIndex, lengths, timeout);
+        });
+  }
+
+  @Override
   public void close() {
     loop.close();
   }
@@ -182,6 +195,28 @@ public final class NetworkControlClient implements ControlClient {
                     }
                   });
     }
+    return result;
+  }
+
+  private CompletableFuture<Boolean> requestCopiesFromMajority(
+      int excludedIndex, Map<Integer, Long> lengths, Duration timeout) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    AtomicInteger copyCount = new AtomicInteger();
+    List<RecorderLink> peers = new ArrayList<>(loop.getLinks());
+    peers.remove(excludedIndex);
+    for (RecorderLink peer : peers) {
+      var _ =
+          peer.sendRequest(new CountMissingBatches(lengths), timeout)
+              .thenAccept(
+                  reply -> {
+                    if (reply.missingCount() == 0
+                        && copyCount.incrementAndGet()
+                            >= Quorums.getMajoritySize(loop.getLinks().size())) {
+                      result.complete(true);
+                    }
+                  });
+    }
+    loop.schedule(timeout, () -> result.complete(false));
     return result;
   }
 

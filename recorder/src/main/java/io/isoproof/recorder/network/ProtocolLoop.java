@@ -69,6 +69,7 @@ final class ProtocolLoop implements ConnectionHandler, AutoCloseable {
             List.of(
                 GetStatus.class,
                 GetWorkerStreamLengths.class,
+                CountMissingBatches.class,
                 GetStoredSamples.class,
                 ListRelays.class),
             IDLE_TIMEOUT);

@@ -12,6 +12,7 @@ import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.StateMachine;
+import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.relay.RelayDirectory;
 import io.isoproof.recorder.replica.Replica;
 import io.isoproof.recorder.storage.FileDisk;
@@ -19,6 +20,7 @@ import io.isoproof.recorder.storage.RecorderStore;
 import io.isoproof.recorder.storage.StoreOptions;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -134,6 +136,8 @@ public final class RecorderServer implements AutoCloseable {
                       replica.isActive(),
                       replica.getWorkerStreamLengths(),
                       replica.getStatus().invocationTotal());
+              case CountMissingBatches(Map<Integer, Long> lengths) ->
+                  new CountMissingBatches.Reply(replica.countMissing(StreamCounts.copyOf(lengths)));
               case ListRelays query ->
                   new ListRelays.Reply(relays.exchangeAddresses(query.announcedAddress()));
               case GetStoredSamples _ -> storedSamples;

@@ -147,6 +147,10 @@ public final class Replica implements StateMachine {
     return lengths;
   }
 
+  public long countMissing(StreamCounts lengths) {
+    return storage.countMissing(lengths);
+  }
+
   /** Makes each later acknowledgement tell its writer. It is not stored, but repeated. */
   public void markWorkloadEnded() {
     workloadEnded = true;

@@ -40,6 +40,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The public clients against recorders on real sockets and directories, in one JVM. */
 @Timeout(120)
@@ -218,6 +220,47 @@ final class RecorderServerTest {
     servers.remove(0).close();
     servers.remove(1).close();
     assertFails(control.getWorkerStreams(SHORT_TIMEOUT), Reason.NO_MAJORITY);
+  }
+
+  @Test
+  void inactiveRecorderProvesItsCopyOfAWorkerStream() throws Exception {
+    startAllServers();
+    control.acquireEpoch(TIMEOUT).get();
+    assertThat(appendBatches(7, 100).awaitAcknowledged(TIMEOUT)).isTrue();
+    awaitStatuses(status -> status.batchCount() == 100);
+    servers.remove(0).close();
+    servers.remove(1).close();
+    startServer(1);
+    while (control.getStatuses(TIMEOUT).get().get(1).state() != State.WAITING_FOR_PEERS) {
+      Thread.sleep(20);
+    }
+
+    assertThat(control.verifyCopies(0, Map.of(7, 100L), TIMEOUT).get()).isTrue();
+    assertThat(control.verifyCopies(0, Map.of(7, 101L), SHORT_TIMEOUT).get()).isFalse();
+    assertThat(control.verifyCopies(1, Map.of(7, 100L), SHORT_TIMEOUT).get()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesWithoutARecordedControlRecordAreNotVerified(boolean hasSuccessor) throws Exception {
+    startAllServers();
+    control.acquireEpoch(TIMEOUT).get();
+    control.appendRecord("{}", TIMEOUT).get();
+    ControlClient client = hasSuccessor ? openControlClient(group) : control;
+    client.acquireEpoch(TIMEOUT).get();
+    List.of(0, 1, 2).forEach(index -> servers.remove(index).close());
+    for (int index : List.of(1, 2)) {
+      servers.put(
+          index,
+          RecorderServer.start(
+              new RecorderConfiguration(group, index, directory.resolve("empty" + index))));
+    }
+    while (client.getStatuses(TIMEOUT).get().subList(1, 3).stream()
+        .anyMatch(status -> status.state() == State.UNREACHABLE)) {
+      Thread.sleep(20);
+    }
+
+    assertThat(client.verifyCopies(0, Map.of(), SHORT_TIMEOUT).get()).isFalse();
   }
 
   @Test

@@ -67,6 +67,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private long completionCount;
   private long lastPolledSequence = -1;
   private volatile long recordedCompletionCount;
+  private volatile long recordedBatchCount;
   private volatile long invocationTotal;
   private volatile boolean workloadEnded;
   private volatile long recordingNanos;
@@ -103,6 +104,10 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   /** Returns the interval at which {@link #flushOperations} is expected. */
   long getFlushIntervalNanos() {
     return Math.max(flushIntervalNanos, requestedIntervalNanos);
+  }
+
+  long getRecordedBatchCount() {
+    return recordedBatchCount;
   }
 
   long getRecordedCompletionCount() {
@@ -203,6 +208,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   @Override
   public synchronized void onAcknowledged(long batchCount, long reportedTotal) {
+    recordedBatchCount = batchCount;
     if (reportedTotal > invocationTotal) {
       invocationTotal = reportedTotal;
     }

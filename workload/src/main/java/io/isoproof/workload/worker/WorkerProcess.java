@@ -222,7 +222,8 @@ public final class WorkerProcess implements AutoCloseable {
             metrics.getAppendOkCount(),
             clockMillis,
             activityTracker == null ? 0 : activityTracker.computeWorkloadMillis(clockMillis),
-            hasReceivedRequest);
+            hasReceivedRequest,
+            context.log.getRecordedBatchCount());
     if (activityTracker != null) {
       activityTracker
           .addStatus(status, metrics.getReadOkCount())
