@@ -8,6 +8,8 @@ package io.isoproof.recorder;
  *     start, when none can have been granted
  * @param complete the disk has been caught up at some time and has shown no damage since. Until the
  *     recorder is active, also false while neither it nor a reachable peer has a recorded batch
+ * @param verified the disk is no old copy: the recorder is active, or has restarted without a
+ *     reboot and holds every batch that it had acknowledged
  * @param missingBatchCount batches that peers are known to hold and this recorder does not
  * @param invocationTotal covers every stored batch and every count that a writer or peer reported
  * @param lowSpace true when the run should stop and seal
@@ -19,6 +21,7 @@ public record RecorderStatus(
     long incarnation,
     int epoch,
     boolean complete,
+    boolean verified,
     boolean sealed,
     int streamCount,
     long batchCount,
@@ -43,6 +46,6 @@ public record RecorderStatus(
 
   public static RecorderStatus createUnreachable(int index) {
     return new RecorderStatus(
-        index, State.UNREACHABLE, 0, 0, false, false, 0, 0, 0, 0, 0, 0, false, false);
+        index, State.UNREACHABLE, 0, 0, false, false, false, 0, 0, 0, 0, 0, 0, false, false);
   }
 }

@@ -214,13 +214,13 @@ final class RecorderReplacer {
   }
 
   /**
-   * Only an active recorder has proven that its disk is not an old copy. Unless a majority of the
-   * others is active, recorder {@code index} may have the only copy of recorded batches. It is then
-   * awaited until twice {@code timeouts.agent} remains of {@code timeouts.recorder-majority}, in
-   * which a replacement can start, and without limit unless the others' copies are verified.
+   * Unless a majority of the others has proven that their disks are no old copies, recorder {@code
+   * index} may have the only copy of recorded batches. It is then awaited until twice {@code
+   * timeouts.agent} remains of {@code timeouts.recorder-majority}, in which a replacement can
+   * start, and without limit unless the others' copies are verified.
    */
   private boolean isDiskAwaited(int index, List<RecorderStatus> statuses) {
-    if (isMajority(statuses, peer -> peer.index() != index && RecorderSupervisor.isActive(peer))) {
+    if (isMajority(statuses, peer -> peer.index() != index && peer.verified())) {
       return false;
     }
     boolean verified = copyVerifier.pollVerification(index, statuses);

@@ -114,6 +114,20 @@ class RecorderReplacementScenarioTest {
   }
 
   @Test
+  void lostRecorderMovesWithoutDelayIfItsRestartedPeersVerifyTheirDisks() {
+    SimulatedRun run = startRun(1);
+    scheduleOutage(run, 25_000, "r2", "r3");
+    run.recorders.losesWatermarks = false;
+    run.scheduleInPhase(RunPhase.RUNNING, 110_500, this::killFirstWorker);
+
+    awaitValidOutcome(run);
+
+    assertThat(run.readLog().getRecorderReplacements())
+        .extracting(replacement -> replacement.location().name())
+        .containsExactly("r1");
+  }
+
+  @Test
   void diskIsKeptIfThePeersLackBatchesThatRunningWorkersReport() {
     SimulatedRun run = startRun(1);
     run.scheduleInPhase(
@@ -175,8 +189,11 @@ class RecorderReplacementScenarioTest {
         .forEach(SimulatedProcess::killProcess);
   }
 
-  /** The machine of r1 is off for {@code outageMillis}, and other recorders restart meanwhile. */
+  /**
+   * The machine of r1 is off for {@code outageMillis}, and others restart with unverified disks.
+   */
   private void scheduleOutage(SimulatedRun run, int outageMillis, String... restartedNames) {
+    run.recorders.losesWatermarks = true;
     new FailureInjector(run)
         .scheduleMachineFailure(110_000, "recorder-1", FailureKind.CRASH, outageMillis);
     for (String name : restartedNames) {

@@ -169,14 +169,36 @@ class RunScenarioTest {
     fleet.addMachines("spare-", 1, Role.RECORDER, Role.CHECKER);
     startRun(DatabaseDefect.NONE);
     failMachine(25, "recorder-1", FailureKind.CRASH, PERMANENT);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        25_000,
+        () -> {
+          fleet.listProcesses(SimulatedRecorders.RecorderProcess.class).stream()
+              .filter(recorder -> recorder.name.equals("r2"))
+              .forEach(SimulatedProcess::killProcess);
+          injector.injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0);
+        });
+
+    assertThat(listReplacements(awaitOutcome(RunOutcome.Kind.VALID)))
+        .containsExactly("r1@1/spare-1");
+  }
+
+  @Test
+  void coordinatorWithoutAnEpochKeepsTheDiskThatARebootedPeerWaitsFor() {
+    fleet.addMachines("spare-", 1, Role.RECORDER, Role.CHECKER);
+    startRun(DatabaseDefect.NONE);
+    failMachine(25, "recorder-1", FailureKind.CRASH, PERMANENT);
     failMachine(25, "recorder-2", FailureKind.CRASH, 1_000);
     run.scheduleInPhase(
         RunPhase.RUNNING,
         25_000,
         () -> injector.injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
+    awaitOutcome(RunOutcome.Kind.UNKNOWN);
 
-    assertThat(listReplacements(awaitOutcome(RunOutcome.Kind.VALID)))
-        .containsExactly("r1@1/spare-1");
+    injector.repairAll();
+    assertThat(run.healRun()).isTrue();
+
+    assertThat(listReplacements(awaitOutcome(RunOutcome.Kind.VALID))).isEmpty();
   }
 
   @Test

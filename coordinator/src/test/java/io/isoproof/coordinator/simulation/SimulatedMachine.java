@@ -80,6 +80,7 @@ final class SimulatedMachine {
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private SimulatedAgent agent;
   private boolean powered = true;
+  private int powerLossCount;
   private long lastPid;
   private long firstPacketMillis = Long.MAX_VALUE;
 
@@ -155,8 +156,13 @@ final class SimulatedMachine {
         .forEach(SimulatedProcess::killProcess);
   }
 
+  int getPowerLossCount() {
+    return powerLossCount;
+  }
+
   void cutPower() {
     powered = false;
+    powerLossCount++;
     for (SimulatedProcess process : listProcesses()) {
       process.lostPower = true;
       process.killProcess();

@@ -35,8 +35,10 @@ final class SimulatedRecorders {
 
     private RecorderPlacement placement;
     private final RecorderLocation location;
+    private final int powerLossCount;
     private long incarnation;
     private boolean complete;
+    private boolean verified;
     private boolean active;
     private boolean hasSeal;
     private boolean workloadEnded;
@@ -44,6 +46,7 @@ final class SimulatedRecorders {
     private RecorderProcess(SimulatedMachine machine, AgentRequest.StartRecorder request) {
       super(machine, request.name());
       placement = RecorderPlacement.parseAddresses(request.addresses());
+      powerLossCount = machine.getPowerLossCount();
       location = placement.getLocation(request.index());
       incarnation =
           CrashVector.createInitial(1)
@@ -64,6 +67,7 @@ final class SimulatedRecorders {
               || isMajority(countReachable(this, peer -> peer.active))
               || countReachable(this, _ -> true) == processes.length;
       complete |= active;
+      verified |= active;
       hasSeal |= sealed && active && hasMajority(this);
       if (active && hasActiveMajority()) {
         writers.removeIf(writer -> !writer.isAlive());
@@ -79,6 +83,9 @@ final class SimulatedRecorders {
 
   /** How often a recorder was started at a location from which it had been moved. */
   int replacedRecorderStartCount;
+
+  /** Whether no restarted recorder can verify its disk, as after a reboot or with an old disk. */
+  boolean losesWatermarks;
 
   /** What the recorders other than r1 hold if their disks are old, or else null. */
   Map<Integer, Long> oldDiskLengths;
@@ -115,8 +122,9 @@ final class SimulatedRecorders {
     RecorderProcess started = new RecorderProcess(machine, request);
     RecorderProcess previous = processes[request.index()];
     if (previous == null || started.location.equals(previous.location)) {
-      started.complete = previous != null && previous.complete;
-      started.hasSeal = previous != null && previous.hasSeal;
+      if (previous != null) {
+        restoreState(started, previous);
+      }
       processes[request.index()] = started;
     } else if (started.location.compareTo(previous.location) > 0) {
       processes[request.index()] = started;
@@ -131,6 +139,24 @@ final class SimulatedRecorders {
     return started;
   }
 
+  private void restoreState(RecorderProcess started, RecorderProcess previous) {
+    started.complete = previous.complete;
+    started.hasSeal = previous.hasSeal;
+    started.verified =
+        previous.verified
+            && !previous.hasSeal
+            && !losesWatermarks
+            && started.powerLossCount == previous.powerLossCount;
+    for (int index = 0; index < processes.length; index++) {
+      RecorderLocation known = previous.placement.getLocation(index);
+      if (known.epoch() > 0
+          && processes[index] != null
+          && known.equals(processes[index].location)) {
+        started.placement = started.placement.mergeLocation(index, known);
+      }
+    }
+  }
+
   RecorderPlacement exchangePlacement(SimulatedProcess client, RecorderPlacement placement) {
     return Stream.of(processes)
         .filter(client::canReach)
@@ -141,8 +167,18 @@ final class SimulatedRecorders {
   /** Returns the placement of the recorders that got the proposal, if there are any. */
   Optional<RecorderPlacement> proposeLocation(
       SimulatedProcess client, int index, RecorderLocation location) {
-    assertThat(sealed || client.simulator.getNowMillis() - MAX_STATUS_AGE_MILLIS < writerExitMillis)
-        .as("no recorder moves after a writer has exited without an active majority")
+    assertThat(
+            sealed
+                || isMajority(
+                    (int)
+                        Stream.of(processes)
+                            .filter(
+                                peer ->
+                                    peer != null && peer.verified && !peer.equals(processes[index]))
+                            .count())
+                || client.simulator.getNowMillis() - MAX_STATUS_AGE_MILLIS < writerExitMillis)
+        .as(
+            "no recorder moves after a writer has exited without an active majority, unless its peers are verified")
         .isTrue();
     List<RecorderPlacement> replies = new ArrayList<>();
     for (int peer = 0; peer < processes.length; peer++) {
@@ -287,6 +323,7 @@ final class SimulatedRecorders {
         recorder.incarnation,
         epoch,
         recorder.complete,
+        recorder.verified,
         recorder.hasSeal,
         1,
         batchCount,

@@ -17,6 +17,7 @@ class SpaceShortageTest {
             1,
             1,
             true,
+            true,
             false,
             1,
             0,

@@ -16,7 +16,9 @@ import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.relay.RelayDirectory;
 import io.isoproof.recorder.replica.Replica;
 import io.isoproof.recorder.storage.FileDisk;
+import io.isoproof.recorder.storage.PlacementFile;
 import io.isoproof.recorder.storage.RecorderStore;
+import io.isoproof.recorder.storage.SharedMemoryWatermark;
 import io.isoproof.recorder.storage.StoreOptions;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class RecorderServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecorderServer.class);
   private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
+  private static final Duration PLACEMENT_SAVE_INTERVAL = Duration.ofMillis(100);
 
   private static final Duration ONE_CORE_BATCH_INTERVAL = Duration.ofNanos(1_100_000);
   private static final Duration ONE_CORE_COMMIT_INTERVAL = Duration.ofMillis(8);
@@ -51,6 +54,7 @@ public final class RecorderServer implements AutoCloseable {
           COMPACTION_PARALLELISM + 1, RecorderServer::createBackgroundThread);
 
   private @Nullable RecorderStore store;
+  private @Nullable SharedMemoryWatermark watermark;
   private State loggedState = State.UNREACHABLE;
 
   private RecorderServer(RecorderConfiguration configuration) throws IOException {
@@ -91,6 +95,9 @@ public final class RecorderServer implements AutoCloseable {
     if (store != null) {
       store.close();
     }
+    if (watermark != null) {
+      watermark.close();
+    }
     disk.close();
   }
 
@@ -107,9 +114,19 @@ public final class RecorderServer implements AutoCloseable {
     store = new RecorderStore(disk, options, this::executeInBackground);
     Environment environment = Environment.createSystem(new StampClock(configuration.clockFault()));
     RecorderLocation location = group.parsePlacement().getLocation(index);
-    Replica replica = new Replica(index, location.epoch(), loop.getLinks(), store, environment);
+    watermark = new SharedMemoryWatermark(group.runId(), configuration.directory());
+    Replica replica =
+        new Replica(index, location.epoch(), loop.getLinks(), store, watermark, environment);
+    PlacementFile placementFile = new PlacementFile(disk, group.addresses().size());
     loop.start(CpuPriority.HAS_ONE_CORE ? limitMessageRate(replica) : replica);
     loop.execute(store::resumeCompaction);
+    loop.execute(
+        () -> loop.mergePlacement(placementFile.extendPlacement(group.parsePlacement(), index)));
+    loop.scheduleRepeatedly(
+        PLACEMENT_SAVE_INTERVAL,
+        () ->
+            placementFile.savePlacement(
+                loop.getPlacementTracker().getPlacement(), replica.getVector()));
     loop.scheduleRepeatedly(StateMachine.TICK_INTERVAL, store::measureSpace);
     loop.scheduleRepeatedly(SCRUB_INTERVAL, store::verifyNextFiles);
     loop.scheduleRepeatedly(Duration.ofSeconds(1), () -> logStateChange(replica.getStatus()));

@@ -52,6 +52,7 @@ public final class Replica implements StateMachine {
   private final int placementEpoch;
   private final List<? extends Endpoint> recorders;
   private final Storage storage;
+  private final VoteWatermark watermark;
   private final Environment environment;
   private final RequiredLengths requiredLengths;
   private final Recovery recovery;
@@ -66,6 +67,10 @@ public final class Replica implements StateMachine {
   private final Set<Endpoint> summaryRecipients = new LinkedHashSet<>();
   private GroupState group;
   private boolean complete;
+
+  /** Whether the disk holds every batch that this recorder has acknowledged, if it is complete. */
+  private boolean verified;
+
   private final Set<Integer> closedStreamIds = new HashSet<>();
   private boolean workloadEnded;
   private State progress = State.WAITING_FOR_PEERS;
@@ -82,11 +87,13 @@ public final class Replica implements StateMachine {
       int placementEpoch,
       List<? extends Endpoint> recorders,
       Storage storage,
+      VoteWatermark watermark,
       Environment environment) {
     this.placementEpoch = placementEpoch;
     this.index = index;
     this.recorders = recorders;
     this.storage = storage;
+    this.watermark = watermark;
     this.environment = environment;
     requiredLengths = new RequiredLengths(storage);
     recovery = new Recovery(index, recorders.size(), storage, requiredLengths);
@@ -97,6 +104,8 @@ public final class Replica implements StateMachine {
     // The directory of an earlier placement lacks what the machines in between acknowledged.
     complete = storage.getState().complete() && getKnownPlacementEpoch() == placementEpoch;
     invocations.updateAll(storage.getState().invocationCounts());
+    verified = complete && watermark.readValue().filter(createWatermark()::covers).isPresent();
+    updateWatermark();
     startIncarnation();
   }
 
@@ -133,6 +142,7 @@ public final class Replica implements StateMachine {
   public void flush() {
     storage.sync();
     saveStateIfChanged();
+    updateWatermark();
     sendAcknowledgements();
     if (!summaryRecipients.isEmpty()) {
       Summary summary = createSummary();
@@ -181,6 +191,7 @@ public final class Replica implements StateMachine {
         group.vector().getIncarnation(index),
         group.established() ? group.fence().epoch() : 0,
         complete && !isDiskSuspect(),
+        isDiskVerified(),
         isSealStored(),
         lengths.size(),
         lengths.getTotal(),
@@ -276,6 +287,7 @@ public final class Replica implements StateMachine {
     group = previous.merge(other);
     if (group.vector().getIncarnation(index) > previous.vector().getIncarnation(index)) {
       // The disk had forgotten an earlier start, or another machine runs this recorder.
+      verified = false;
       startIncarnation();
     } else if (!group.equals(previous)) {
       queueSummaryForPeers();
@@ -317,6 +329,7 @@ public final class Replica implements StateMachine {
       progress = current;
       progressNanos = environment.readTimerNanos();
       complete |= progress == State.ACTIVE;
+      verified |= progress == State.ACTIVE;
       queueSummaryForPeers();
     }
     if (!group.established() && recovery.isMajorityComplete(complete)) {
@@ -332,6 +345,10 @@ public final class Replica implements StateMachine {
   /** Returns whether this incarnation has caught up, and so acknowledges and votes. */
   public boolean isActive() {
     return progress == State.ACTIVE && group.established();
+  }
+
+  public boolean isDiskVerified() {
+    return complete && verified;
   }
 
   /** Returns whether the disk may be old, and an unreachable peer have the only copy of a batch. */
@@ -351,6 +368,22 @@ public final class Replica implements StateMachine {
     if (areCountsDue || complete != saved.complete() || !group.equals(saved.group())) {
       storage.saveState(new DurableState(group, complete, invocations.getCounts()));
       saveNanos = environment.readTimerNanos();
+    }
+  }
+
+  private VoteWatermark.Value createWatermark() {
+    return new VoteWatermark.Value(group.vector().getIncarnation(index), storage.getBatchCount());
+  }
+
+  /**
+   * An old disk must not reach the watermark later by copying other batches. A stored seal proves
+   * the disk by itself, and ends the run.
+   */
+  private void updateWatermark() {
+    if (verified && !isSealStored()) {
+      watermark.writeValue(createWatermark());
+    } else {
+      watermark.deleteValue();
     }
   }
 

@@ -34,6 +34,9 @@ public interface Storage {
 
   StreamCounts getLengths();
 
+  /** Returns the total of {@link #getLengths}, in constant time. */
+  long getBatchCount();
+
   /** Returns each stream's number of invocations up to its last stored batch, recorded or not. */
   StreamCounts getInvocationCounts();
 

@@ -119,6 +119,11 @@ public final class RecorderStore implements Storage, AutoCloseable {
   }
 
   @Override
+  public long getBatchCount() {
+    return index.getBatchCount();
+  }
+
+  @Override
   public StreamCounts getInvocationCounts() {
     return invocations.getCounts();
   }

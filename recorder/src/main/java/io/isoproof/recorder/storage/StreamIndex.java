@@ -18,8 +18,15 @@ final class StreamIndex {
   /** For each stream with a gap: first sequence number to end, of the ranges behind the gap. */
   private final Map<Integer, NavigableMap<Long, Long>> detachedRanges = new HashMap<>();
 
+  private long batchCount;
+
   long getLength(int stream) {
     return lengths.get(stream);
+  }
+
+  /** Returns the sum of all lengths. */
+  long getBatchCount() {
+    return batchCount;
   }
 
   StreamCounts getLengths() {
@@ -48,7 +55,7 @@ final class StreamIndex {
         detachedRanges.remove(stream);
       }
     }
-    lengths.put(stream, length);
+    batchCount += length - lengths.put(stream, length);
   }
 
   /** Returns whether each range starts at its stream's length and repeats no stored batch. */

@@ -1,5 +1,8 @@
 package io.isoproof.recorder.network;
 
+import io.isoproof.recorder.storage.SharedMemoryWatermark;
+import java.util.stream.Stream;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -104,6 +107,11 @@ final class RecorderServerTest {
       client.close();
     }
     servers.values().forEach(RecorderServer::close);
+    try (Stream<Path> directories = Files.list(directory)) {
+      for (Path recorderDirectory : directories.toList()) {
+        Files.deleteIfExists(SharedMemoryWatermark.resolvePath("test", recorderDirectory));
+      }
+    }
   }
 
   @Test
@@ -231,13 +239,66 @@ final class RecorderServerTest {
     servers.remove(0).close();
     servers.remove(1).close();
     startServer(1);
-    while (control.getStatuses(TIMEOUT).get().get(1).state() != State.WAITING_FOR_PEERS) {
-      Thread.sleep(20);
-    }
+    awaitWaitingRecorder(1);
 
     assertThat(control.verifyCopies(0, Map.of(7, 100L), TIMEOUT).get()).isTrue();
     assertThat(control.verifyCopies(0, Map.of(7, 101L), SHORT_TIMEOUT).get()).isFalse();
     assertThat(control.verifyCopies(1, Map.of(7, 100L), SHORT_TIMEOUT).get()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedRecorderVerifiesItsDiskUnlessItsMachineRebooted(boolean reboots) throws Exception {
+    startAllServers();
+    servers.remove(0).close();
+    assertThat(appendBatches(7, 100).awaitAcknowledged(TIMEOUT)).isTrue();
+    servers.remove(1).close();
+    if (reboots) {
+      Files.delete(SharedMemoryWatermark.resolvePath("test", directory.resolve("r1")));
+    }
+    startServer(1);
+
+    assertThat(awaitWaitingRecorder(1).verified()).isEqualTo(!reboots);
+  }
+
+  @Test
+  void storedSealDeletesTheWatermark() throws Exception {
+    startAllServers();
+    Path watermark = SharedMemoryWatermark.resolvePath("test", directory.resolve("r0"));
+    control.acquireEpoch(TIMEOUT).get();
+    assertThat(watermark).exists();
+
+    control.sealRun(TIMEOUT).get();
+    awaitStatuses(RecorderStatus::sealed);
+    servers.remove(0).close();
+
+    assertThat(watermark).doesNotExist();
+  }
+
+  @Test
+  void restartedRecorderTellsAClientTheMoveThatItHasMissed() throws Exception {
+    startAllServers();
+    RecorderPlacement initial = group.parsePlacement();
+    RecorderPlacement moved = initial.mergeLocation(0, new RecorderLocation(spareAddress, 1, "spare"));
+    servers.remove(0).close();
+    servers.put(
+        0,
+        RecorderServer.start(
+            new RecorderConfiguration(
+                new RecorderGroup("test", moved.formatAddresses(), null), 0, directory.resolve("spare"))));
+    while (!Files.exists(directory.resolve("r1/placement"))) {
+      Thread.sleep(20);
+    }
+    control.close();
+    List.of(0, 1, 2).forEach(index -> servers.remove(index).close());
+
+    startServer(1);
+    ControlClient client = openControlClient(group);
+    while (client.mergePlacement(initial).get().equals(initial)) {
+      Thread.sleep(20);
+    }
+
+    assertThat(client.mergePlacement(initial).get()).isEqualTo(moved);
   }
 
   @ParameterizedTest
@@ -379,6 +440,16 @@ final class RecorderServerTest {
 
   private void awaitStatuses(Predicate<RecorderStatus> condition) throws Exception {
     while (!control.getStatuses(TIMEOUT).get().stream().allMatch(condition)) {
+      Thread.sleep(20);
+    }
+  }
+
+  private RecorderStatus awaitWaitingRecorder(int index) throws Exception {
+    while (true) {
+      RecorderStatus status = control.getStatuses(TIMEOUT).get().get(index);
+      if (status.state() == State.WAITING_FOR_PEERS) {
+        return status;
+      }
       Thread.sleep(20);
     }
   }

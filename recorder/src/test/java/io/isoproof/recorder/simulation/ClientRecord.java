@@ -54,7 +54,10 @@ final class ClientRecord {
     return acknowledgedLengths.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  /** No majority that a client would accept may lack an acknowledged batch, at any instant. */
+  /**
+   * No majority that a client or a replacement relies on may lack an acknowledged batch, at any
+   * instant.
+   */
   void checkEveryMajorityHasAcknowledged(RecorderMachines machines) {
     acknowledgedLengths.forEach(
         (stream, length) -> {
@@ -62,11 +65,13 @@ final class ClientRecord {
               countJointVotes(
                   machines.all.stream()
                       .filter(
-                          recorder -> recorder.isActive() && recorder.getLength(stream) < length)
+                          recorder ->
+                              (recorder.isActive() || recorder.reportsVerifiedDisk())
+                                  && recorder.getLength(stream) < length)
                       .toList());
           if (2 * lackingCount > machines.current.size()) {
             throw new Violation(
-                "%d active recorders lack acknowledged batch %d of stream %d"
+                "%d active or verified recorders lack acknowledged batch %d of stream %d"
                     .formatted(lackingCount, length - 1, stream));
           }
         });

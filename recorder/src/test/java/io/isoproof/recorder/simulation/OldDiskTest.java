@@ -67,6 +67,33 @@ final class OldDiskTest {
   }
 
   @Test
+  void onlyTheDiskWithAllAcknowledgedBatchesIsVerifiedWithoutPeersOrWriters() {
+    recorders.get(0).crash(false);
+    runWithOnly();
+
+    assertThat(recorders.get(0).reportsVerifiedDisk()).isTrue();
+    assertThat(recorders.get(2).reportsVerifiedDisk()).isFalse();
+  }
+
+  @Test
+  void oldDiskIsNotVerifiedByItsNextRestart() {
+    runWithOnly();
+    recorders.get(2).crash(false);
+    runWithOnly();
+
+    assertThat(recorders.get(2).reportsVerifiedDisk()).isFalse();
+  }
+
+  @Test
+  void diskIsNotVerifiedAfterAReboot() {
+    recorders.get(0).crash(true);
+    recorders.get(0).watermark.deleteValue();
+    runWithOnly();
+
+    assertThat(recorders.get(0).reportsVerifiedDisk()).isFalse();
+  }
+
+  @Test
   void trailingRecorderThatRestartsAloneIsIntactWithACopyOfTheRequiredBatch() throws IOException {
     recorders.get(1).crash(true);
     runWithOnly(1, WRITER_ID);

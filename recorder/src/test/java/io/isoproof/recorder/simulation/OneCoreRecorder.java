@@ -58,6 +58,7 @@ final class OneCoreRecorder {
             0,
             peers,
             new RecorderStore(disk, options, this::executeInBackground),
+            new SimulatedWatermark(),
             new Environment(scheduler::getNanos, scheduler::getNanos, scheduler.random.split()));
     scheduler.scheduleRepeatedly(SLICE_MICROS, this::runSlice);
     scheduler.scheduleRepeatedly(20_000, () -> events.add(replica::onTick));

@@ -23,6 +23,10 @@ final class SimulatedRecorder {
   private final StoreOptions options;
   private final PlantedDefect defect;
   private final RecorderPlacement placement;
+
+  /** It survives power losses too, so that schedules with old disks reach its comparison. */
+  final SimulatedWatermark watermark = new SimulatedWatermark();
+
   private SimulatedDisk disk;
   private SimulatedDisk oldDisk;
   private RecorderStore store;
@@ -112,6 +116,10 @@ final class SimulatedRecorder {
 
   boolean reportsCompleteDisk() {
     return replica.getStatus().complete();
+  }
+
+  boolean reportsVerifiedDisk() {
+    return process.isRunning() && replica.isDiskVerified();
   }
 
   boolean hasSeal(int epoch) {
@@ -211,6 +219,7 @@ final class SimulatedRecorder {
               getPlacementEpoch(),
               network.getRecorderEndpoints(process, getIndex(), placement),
               defect.wrapStorage(store),
+              watermark,
               process.createEnvironment());
     } catch (SimulatedDisk.InterruptedOperation | RecorderReplacedException e) {
       onFailure(e);
