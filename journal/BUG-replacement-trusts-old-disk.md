@@ -1,24 +1,29 @@
-# A replacement gave up the only whole copy (partly open)
+# A replacement gave up the only whole copy
 
 **Found by** an independent tester of the recording, in two of two runs.
 
 **How it showed.** r3 was paused for 8 s. Then r1's machine was off for 25 s, and r2, r3, the worker process and the coordinator restarted, r2 with its disk of 8 s earlier. r1 moved to a spare. The sealed history lacked 1,622 calls and had no gap, so a correct store failed with `garbage-read`.
+A first fix only delayed such a move for 150 s. After a longer outage the operations were still lost without a gap, and the run could pass.
 
-**Cause.** `RecorderReplacer` needed only a majority of complete disks. An old copy also says that it is complete; only a recorder that has become active again has proven it. The empty replacement then counted as the last peer that the two were waiting for.
+**Cause.** `RecorderReplacer` needed only a majority of complete disks, and an old copy also says that it is complete. The empty replacement then counted as the last peer that the two were waiting for.
+[Running writers expose an old disk](BUG-old-disk-is-not-detected.md), but the move did not require that any had been heard.
 
-**Fix.** A recorder moves after `timeouts.agent` only if a majority of the others is active. Otherwise its disk is awaited for as long as the run can still continue afterwards: `timeouts.recorder-majority` − 2 × `timeouts.agent`.
+**Fix.** A disk is given up only with a proof that the others hold every recorded operation. No timeout replaces the proof.
 
-**Cost.** If one of three recorders is lost for good while another restarts, recording stops for 150 s by default instead of about 17 s, which can leave too little coverage. A successor and `heal` each wait that long again.
+| Proof | When the recorder moves |
+|---|---|
+| A majority of the others is active, or restarted and reaches its `VoteWatermark` in shared memory | After `timeouts.agent` |
+| Another recorder holds the seal | After the delay of 150 s |
+| A majority of the others holds the recorded length of every stream (`RecorderCopyVerifier`). Running workers report theirs, an active majority bounds those of exited workers, and the coordinator knows the control streams | After the delay of 150 s |
 
-**After that time** the disk counts as lost, unless [a running process exposes an old disk](BUG-old-disk-is-not-detected.md). If none does, the move is logged with `unverifiedDisks`.
-`PossibleLoss` then withholds the proofs of `garbage-read`, so a lost append that any transaction or the sweep reads gives `unknown` instead of failing a correct database.
-The cost: a real garbage read in such a run gives `unknown` too, as it does after a move that a coordinator made and did not live to log.
+Otherwise the run ends unsealed and `unknown`, and `heal` finishes it with the disk that returns. The field `unverifiedDisks`, which withheld proofs of `garbage-read` after such moves, is gone.
 
-**Still open.** If the writers have ended too, the disks and every process are in the same state as after one lost machine and an ordinary restart, so no rule can tell the two apart.
-What only the replaced recorder had is then lost without a gap, even if its machine returns, and the run can pass if nothing read it.
-A gap after every such move, and never replacing, were rejected: one lost machine and one restart would leave a correct database without a verdict.
-The wait cannot go either, because until it ends, a returning disk prevents the loss instead of reporting it.
+A `heal` that had missed a standby's move relied on moving that recorder again, which now needs a proof. So recorders store their peers' moves in `PlacementFile`, and it learns them.
 
-The tester also saw a disk become corrupt 3 s after a move, before the replacement had caught up. That is [another bug](BUG-replacement-discards-its-catch-up-target.md).
+**Cost.** If one of three machines is lost for good, another reboots before the move, and a worker process or the coordinator ends too, a correct database gets `unknown`. An operator can accept the risk with an empty agent in the lost one's name.
+A recorder makes one more system call for each commit, and an unsealed run leaves a 16-byte file in `/dev/shm` for each recorder. After a mere restart of processes, the move no longer waits 150 s.
 
-**Test.** `RecorderReplacementScenarioTest.intactDiskIsAwaitedWhileARestartedPeerMayHaveAnOldOne` and `historyShowsAPossibleLossOnlyIfAPeerRestartedBeforeTheMove`, and `PossibleLossTest`. `intactDiskIsKeptAfterALongOutageWhileARestartedPeerMayHaveAnOldOne` is expected to fail.
+**Limit.** A replaced recorder counts as having lost its data until its replacement has caught up. If a peer's disk is lost or rolled back in that time, two of three have lost data, which is [another bug](BUG-replacement-discards-its-catch-up-target.md).
+
+**Test.** `RecorderReplacementScenarioTest.intactDiskIsKeptAfterALongOutageWhileARestartedPeerMayHaveAnOldOne` and its neighbours, `OldDiskTest` and `RecorderServerTest`. Both simulators check the rule in every schedule.
+Two tests changed. The first now also kills the worker process, without which nothing could be lost. `RunScenarioTest.coordinatorWithoutAnEpochReplacesTheRecorderThatTheOthersWaitFor` required the unproven move after a reboot; it now restarts the process, and a new test has the reboot.

@@ -97,7 +97,7 @@ final class RecordedLengthTracker {
     }
     long nowMillis = context.getClockMillis();
     long statusDeadlineMillis =
-        nowMillis < backlogs.recordReport(agent.getName())
+        nowMillis < backlogs.recordReport(agent)
             ? nowMillis
             : nowMillis + WorkerSlot.STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
     for (WorkerStatus status : report.workerStatuses()) {

@@ -365,9 +365,7 @@ final class RecorderReplacer {
       if (location.placementEpoch() > 0
           && loggedLocations != null
           && loggedLocations.add(location)) {
-        context
-            .log()
-            .appendRecord(new RecorderReplaced(context.getWallTimeMillis(), location, false));
+        context.log().appendRecord(new RecorderReplaced(context.getWallTimeMillis(), location));
       }
     }
   }

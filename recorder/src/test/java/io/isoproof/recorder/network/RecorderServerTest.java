@@ -1,8 +1,5 @@
 package io.isoproof.recorder.network;
 
-import io.isoproof.recorder.storage.SharedMemoryWatermark;
-import java.util.stream.Stream;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,9 +20,11 @@ import io.isoproof.recorder.WorkerStreams;
 import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.recorder.protocol.RecorderReplacedException;
+import io.isoproof.recorder.storage.SharedMemoryWatermark;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -279,13 +279,16 @@ final class RecorderServerTest {
   void restartedRecorderTellsAClientTheMoveThatItHasMissed() throws Exception {
     startAllServers();
     RecorderPlacement initial = group.parsePlacement();
-    RecorderPlacement moved = initial.mergeLocation(0, new RecorderLocation(spareAddress, 1, "spare"));
+    RecorderPlacement moved =
+        initial.mergeLocation(0, new RecorderLocation(spareAddress, 1, "spare"));
     servers.remove(0).close();
     servers.put(
         0,
         RecorderServer.start(
             new RecorderConfiguration(
-                new RecorderGroup("test", moved.formatAddresses(), null), 0, directory.resolve("spare"))));
+                new RecorderGroup("test", moved.formatAddresses(), null),
+                0,
+                directory.resolve("spare"))));
     while (!Files.exists(directory.resolve("r1/placement"))) {
       Thread.sleep(20);
     }

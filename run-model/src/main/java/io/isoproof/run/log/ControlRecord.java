@@ -193,14 +193,8 @@ public sealed interface ControlRecord
   /** An agent's directory, logged before its first fault for the undo command of a stuck one. */
   record AgentLocated(long timeMillis, String agent, String directory) implements ControlRecord {}
 
-  /**
-   * A recorder moved to {@code location}, because its machine was lost.
-   *
-   * @param unverifiedDisks whether the move may have left no active majority, so that an old disk
-   *     among the others could hide a loss. {@link io.isoproof.history.PossibleLoss} reads it
-   */
-  record RecorderReplaced(long timeMillis, Placement.Location location, boolean unverifiedDisks)
-      implements ControlRecord {}
+  /** A recorder moved to {@code location}, because its machine was lost. */
+  record RecorderReplaced(long timeMillis, Placement.Location location) implements ControlRecord {}
 
   /**
    * Reserves a stream for a new incarnation of a worker process, before that process starts.
