@@ -20,9 +20,11 @@ import io.isoproof.recorder.WorkerStreams;
 import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.recorder.protocol.RecorderReplacedException;
+import io.isoproof.recorder.storage.SharedMemoryWatermark;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,11 +37,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The public clients against recorders on real sockets and directories, in one JVM. */
 @Timeout(120)
@@ -102,6 +107,11 @@ final class RecorderServerTest {
       client.close();
     }
     servers.values().forEach(RecorderServer::close);
+    try (Stream<Path> directories = Files.list(directory)) {
+      for (Path recorderDirectory : directories.toList()) {
+        Files.deleteIfExists(SharedMemoryWatermark.resolvePath("test", recorderDirectory));
+      }
+    }
   }
 
   @Test
@@ -221,6 +231,103 @@ final class RecorderServerTest {
   }
 
   @Test
+  void inactiveRecorderProvesItsCopyOfAWorkerStream() throws Exception {
+    startAllServers();
+    control.acquireEpoch(TIMEOUT).get();
+    assertThat(appendBatches(7, 100).awaitAcknowledged(TIMEOUT)).isTrue();
+    awaitStatuses(status -> status.batchCount() == 100);
+    servers.remove(0).close();
+    servers.remove(1).close();
+    startServer(1);
+    awaitWaitingRecorder(1);
+
+    assertThat(control.verifyCopies(0, Map.of(7, 100L), TIMEOUT).get()).isTrue();
+    assertThat(control.verifyCopies(0, Map.of(7, 101L), SHORT_TIMEOUT).get()).isFalse();
+    assertThat(control.verifyCopies(1, Map.of(7, 100L), SHORT_TIMEOUT).get()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedRecorderVerifiesItsDiskUnlessItsMachineRebooted(boolean reboots) throws Exception {
+    startAllServers();
+    servers.remove(0).close();
+    assertThat(appendBatches(7, 100).awaitAcknowledged(TIMEOUT)).isTrue();
+    servers.remove(1).close();
+    if (reboots) {
+      Files.delete(SharedMemoryWatermark.resolvePath("test", directory.resolve("r1")));
+    }
+    startServer(1);
+
+    assertThat(awaitWaitingRecorder(1).verified()).isEqualTo(!reboots);
+  }
+
+  @Test
+  void storedSealDeletesTheWatermark() throws Exception {
+    startAllServers();
+    Path watermark = SharedMemoryWatermark.resolvePath("test", directory.resolve("r0"));
+    control.acquireEpoch(TIMEOUT).get();
+    assertThat(watermark).exists();
+
+    control.sealRun(TIMEOUT).get();
+    awaitStatuses(RecorderStatus::sealed);
+    servers.remove(0).close();
+
+    assertThat(watermark).doesNotExist();
+  }
+
+  @Test
+  void restartedRecorderTellsAClientTheMoveThatItHasMissed() throws Exception {
+    startAllServers();
+    RecorderPlacement initial = group.parsePlacement();
+    RecorderPlacement moved =
+        initial.mergeLocation(0, new RecorderLocation(spareAddress, 1, "spare"));
+    servers.remove(0).close();
+    servers.put(
+        0,
+        RecorderServer.start(
+            new RecorderConfiguration(
+                new RecorderGroup("test", moved.formatAddresses(), null),
+                0,
+                directory.resolve("spare"))));
+    while (!Files.exists(directory.resolve("r1/placement"))) {
+      Thread.sleep(20);
+    }
+    control.close();
+    List.of(0, 1, 2).forEach(index -> servers.remove(index).close());
+
+    startServer(1);
+    ControlClient client = openControlClient(group);
+    while (client.mergePlacement(initial).get().equals(initial)) {
+      Thread.sleep(20);
+    }
+
+    assertThat(client.mergePlacement(initial).get()).isEqualTo(moved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesWithoutARecordedControlRecordAreNotVerified(boolean hasSuccessor) throws Exception {
+    startAllServers();
+    control.acquireEpoch(TIMEOUT).get();
+    control.appendRecord("{}", TIMEOUT).get();
+    ControlClient client = hasSuccessor ? openControlClient(group) : control;
+    client.acquireEpoch(TIMEOUT).get();
+    List.of(0, 1, 2).forEach(index -> servers.remove(index).close());
+    for (int index : List.of(1, 2)) {
+      servers.put(
+          index,
+          RecorderServer.start(
+              new RecorderConfiguration(group, index, directory.resolve("empty" + index))));
+    }
+    while (client.getStatuses(TIMEOUT).get().subList(1, 3).stream()
+        .anyMatch(status -> status.state() == State.UNREACHABLE)) {
+      Thread.sleep(20);
+    }
+
+    assertThat(client.verifyCopies(0, Map.of(), SHORT_TIMEOUT).get()).isFalse();
+  }
+
+  @Test
   void takeoverReadsEarlierRecordsAndFencesTheirWriter() throws Exception {
     startAllServers();
     control.acquireEpoch(TIMEOUT).get();
@@ -336,6 +443,16 @@ final class RecorderServerTest {
 
   private void awaitStatuses(Predicate<RecorderStatus> condition) throws Exception {
     while (!control.getStatuses(TIMEOUT).get().stream().allMatch(condition)) {
+      Thread.sleep(20);
+    }
+  }
+
+  private RecorderStatus awaitWaitingRecorder(int index) throws Exception {
+    while (true) {
+      RecorderStatus status = control.getStatuses(TIMEOUT).get().get(index);
+      if (status.state() == State.WAITING_FOR_PEERS) {
+        return status;
+      }
       Thread.sleep(20);
     }
   }
