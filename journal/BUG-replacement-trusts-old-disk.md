@@ -18,6 +18,8 @@ A first fix only delayed such a move for 150 s. After a longer outage the operat
 
 Otherwise the run ends unsealed and `unknown`, and `heal` finishes it with the disk that returns. The field `unverifiedDisks`, which withheld proofs of `garbage-read` after such moves, is gone.
 
+A disk below its watermark counts as damaged, so a rollback without a reboot is detected even if no writer is left.
+
 A `heal` that had missed a standby's move relied on moving that recorder again, which now needs a proof. So recorders store their peers' moves in `PlacementFile`, and it learns them.
 
 **Cost.** If one of three machines is lost for good, another reboots before the move, and a worker process or the coordinator ends too, a correct database gets `unknown`. An operator can accept the risk with an empty agent in the lost one's name.

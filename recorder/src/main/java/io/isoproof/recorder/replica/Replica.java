@@ -104,7 +104,9 @@ public final class Replica implements StateMachine {
     // The directory of an earlier placement lacks what the machines in between acknowledged.
     complete = storage.getState().complete() && getKnownPlacementEpoch() == placementEpoch;
     invocations.updateAll(storage.getState().invocationCounts());
-    verified = complete && watermark.readValue().filter(createWatermark()::covers).isPresent();
+    complete &= watermark.readValue().map(createWatermark()::covers).orElse(true);
+    verified = complete && watermark.readValue().isPresent();
+    saveStateIfChanged();
     updateWatermark();
     startIncarnation();
   }

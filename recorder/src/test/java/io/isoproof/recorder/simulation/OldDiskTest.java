@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.history.Gap;
 import io.isoproof.history.batch.BatchEncoder;
 import io.isoproof.history.run.RunHistory;
+import io.isoproof.history.storage.Membership;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.recorder.RecorderStatus.State;
 import io.isoproof.recorder.control.ControlSession;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,13 +59,17 @@ final class OldDiskTest {
   void oldDiskIsNotReportedAsCompleteUntilTheOnlyCopyReturns() throws IOException {
     runWithOnly(1, 2, WRITER_ID);
     assertThat(recorders.get(2).reportsCompleteDisk()).isFalse();
+    assertThat(readRequiredLengths(recorders.get(2))).isEqualTo(Map.of(CONTROL_STREAM, 1L));
+    assertThat(readRequiredLengths(recorders.get(1))).isEmpty();
     assertThat(findGaps(1, 2)).extracting(Gap::location).containsExactly("all streams");
+    assertThat(findGaps(0, 2)).isEmpty();
 
     runWithOnly(0, 1, 2, WRITER_ID);
     assertThat(recorders)
         .allMatch(recorder -> recorder.isActive() && recorder.getLength(CONTROL_STREAM) == 1)
         .allMatch(SimulatedRecorder::reportsCompleteDisk)
-        .allMatch(OldDiskTest::hasMembershipFile);
+        .allMatch(recorder -> readRequiredLengths(recorder).isEmpty());
+    assertThat(findGaps(1, 2)).isEmpty();
   }
 
   @Test
@@ -76,12 +82,15 @@ final class OldDiskTest {
   }
 
   @Test
-  void oldDiskIsNotVerifiedByItsNextRestart() {
+  void rollbackWithoutARebootIsDetectedAfterTheWriterHasGone() throws IOException {
+    recorders.get(0).restartWithOldDiskWithoutReboot();
     runWithOnly();
-    recorders.get(2).crash(false);
+    recorders.get(0).crash(false);
     runWithOnly();
 
-    assertThat(recorders.get(2).reportsVerifiedDisk()).isFalse();
+    assertThat(recorders.get(0).reportsVerifiedDisk()).isFalse();
+    assertThat(recorders.get(0).reportsCompleteDisk()).isFalse();
+    assertThat(findGaps(0, 1)).extracting(Gap::location).containsExactly("all streams");
   }
 
   @Test
@@ -157,6 +166,12 @@ final class OldDiskTest {
   /** A reader reports a gap unless a majority of the directories has a membership file. */
   private static boolean hasMembershipFile(SimulatedRecorder recorder) {
     return recorder.getDisk().listFiles().contains(RunLayout.MEMBERSHIP_FILE);
+  }
+
+  private static Map<Integer, Long> readRequiredLengths(SimulatedRecorder recorder) {
+    return Membership.fromBytes(
+            recorder.getDisk().readFile(RunLayout.MEMBERSHIP_FILE).orElseThrow())
+        .requiredCounts();
   }
 
   /** Returns the gaps of a run that has only the directories of {@code recorderIndexes}. */

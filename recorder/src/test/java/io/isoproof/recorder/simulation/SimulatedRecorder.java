@@ -24,7 +24,7 @@ final class SimulatedRecorder {
   private final PlantedDefect defect;
   private final RecorderPlacement placement;
 
-  /** It survives power losses too, so that schedules with old disks reach its comparison. */
+  /** It survives power losses too, so that more schedules reach its comparison. */
   final SimulatedWatermark watermark = new SimulatedWatermark();
 
   private SimulatedDisk disk;
@@ -159,7 +159,13 @@ final class SimulatedRecorder {
     oldDisk = disk.createCopy();
   }
 
+  /** The reboot makes the old disk look intact. */
   void restartWithOldDisk() {
+    watermark.deleteValue();
+    restartWithOldDiskWithoutReboot();
+  }
+
+  void restartWithOldDiskWithoutReboot() {
     replaceDisk(oldDisk.createCopy());
   }
 

@@ -132,7 +132,12 @@ final class Simulation {
               .forEach(each -> each.crash(true));
       case EMPTY_DISK -> loseDataIfMinority(recorder, recorder::restartWithEmptyDisk);
       case COPY_DISK -> recorders.forEach(SimulatedRecorder::copyDisk);
-      case OLD_DISK -> loseDataIfMinority(recorder, recorder::restartWithOldDisk);
+      case OLD_DISK ->
+          loseDataIfMinority(
+              recorder,
+              scheduler.drawChance(0.5)
+                  ? recorder::restartWithOldDisk
+                  : recorder::restartWithOldDiskWithoutReboot);
       case DELETED_FILE -> loseDataIfMinority(recorder, recorder::restartWithoutOneFile);
       case CORRUPTION -> loseDataIfMinority(recorder, recorder::corruptDisk);
       case CUT_LINKS -> network.cutRandomLinks();
