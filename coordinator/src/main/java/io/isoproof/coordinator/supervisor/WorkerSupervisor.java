@@ -75,7 +75,7 @@ public final class WorkerSupervisor {
       WorkerSlot process = processes.get(assignment.processIndex());
       metrics.addInheritedStream(process.getStreamId(), assignment.previousRecordedCount());
       metrics.addInheritedStream(assignment.streamId(), 0);
-      process.applyAssignment(assignment);
+      process.inheritAssignment(assignment);
       processesByStream.put(assignment.streamId(), process);
       metrics.assignCluster(assignment.streamId(), process.getClusterIndex());
     }
@@ -136,12 +136,22 @@ public final class WorkerSupervisor {
 
   /**
    * Returns whether a process knows the workload's time, or each cluster has one that can run it.
+   * No cluster waits for lost machines.
    */
   public boolean canResumeWorkload() {
     return mode == Mode.CLOSED
         || knowsWorkloadTime()
-        || streamClusters()
-            .allMatch(cluster -> cluster.stream().anyMatch(WorkerSlot::isResponsive));
+        || IntStream.range(0, context.countClusters())
+            .allMatch(
+                index ->
+                    listClusterProcesses(index).stream().anyMatch(WorkerSlot::isResponsive)
+                        || hasLostAllMachines(index));
+  }
+
+  /** Returns whether the cluster's processes are on lost machines, and no agent can take them. */
+  public boolean hasLostAllMachines(int clusterIndex) {
+    return listClusterProcesses(clusterIndex).stream().allMatch(WorkerSlot::hasLostMachine)
+        && agents.listCandidates().isEmpty();
   }
 
   /** Returns whether a responsive process reports the time since the workload's start. */
@@ -152,6 +162,13 @@ public final class WorkerSupervisor {
   public boolean isStreamResponsive(int streamId) {
     WorkerSlot process = processesByStream.get(streamId);
     return process != null && process.getStreamId() == streamId && process.isResponsive();
+  }
+
+  /** Includes the streams of earlier incarnations, which may still run. */
+  public List<Integer> listUnresponsiveStreamIds() {
+    return processesByStream.keySet().stream()
+        .filter(streamId -> !isStreamResponsive(streamId))
+        .toList();
   }
 
   /** Starts or continues a workload that has already run for {@code elapsedMillis}. */
@@ -355,7 +372,7 @@ public final class WorkerSupervisor {
   }
 
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
-    long backlogEndMillis = backlogs.recordReport(agent.getName());
+    long backlogEndMillis = backlogs.recordReport(agent);
     for (WorkerStatus status : report.workerStatuses()) {
       invocationTotal = Math.max(invocationTotal, status.invocationTotal());
       if (status.workloadMillis() > 0) {
@@ -367,14 +384,16 @@ public final class WorkerSupervisor {
       if (process == null || !agent.isReady()) {
         continue;
       }
-      if (process.findAgentName().filter(agent.getName()::equals).isPresent()) {
+      boolean isAssignedAgent = process.findAgentName().filter(agent.getName()::equals).isPresent();
+      if (isAssignedAgent && process.getStreamId() == status.streamId()) {
         process.updateStatus(status, backlogEndMillis);
         if (status.appendOkCount() > 0) {
           recorders.closeWorkerStreams(process.listOrphanedStreamIds());
         }
         enforceMode(process, status.phase());
-      } else {
-        // The process was replaced while its agent was unreachable or cut off.
+      } else if (!isAssignedAgent || context.getClockMillis() >= backlogEndMillis) {
+        // The process was replaced while its agent was unreachable or cut off. The request names
+        // its replacement on the same agent too, so a delayed status must not cause it.
         agent.postRequest(new AgentRequest.StopProcess(process.getName(), STOP_TIMEOUT));
       }
     }

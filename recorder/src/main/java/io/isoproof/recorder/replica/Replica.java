@@ -52,6 +52,7 @@ public final class Replica implements StateMachine {
   private final int placementEpoch;
   private final List<? extends Endpoint> recorders;
   private final Storage storage;
+  private final VoteWatermark watermark;
   private final Environment environment;
   private final RequiredLengths requiredLengths;
   private final Recovery recovery;
@@ -66,6 +67,10 @@ public final class Replica implements StateMachine {
   private final Set<Endpoint> summaryRecipients = new LinkedHashSet<>();
   private GroupState group;
   private boolean complete;
+
+  /** Whether the disk holds every batch that this recorder has acknowledged, if it is complete. */
+  private boolean verified;
+
   private final Set<Integer> closedStreamIds = new HashSet<>();
   private boolean workloadEnded;
   private State progress = State.WAITING_FOR_PEERS;
@@ -82,11 +87,13 @@ public final class Replica implements StateMachine {
       int placementEpoch,
       List<? extends Endpoint> recorders,
       Storage storage,
+      VoteWatermark watermark,
       Environment environment) {
     this.placementEpoch = placementEpoch;
     this.index = index;
     this.recorders = recorders;
     this.storage = storage;
+    this.watermark = watermark;
     this.environment = environment;
     requiredLengths = new RequiredLengths(storage);
     recovery = new Recovery(index, recorders.size(), storage, requiredLengths);
@@ -97,6 +104,10 @@ public final class Replica implements StateMachine {
     // The directory of an earlier placement lacks what the machines in between acknowledged.
     complete = storage.getState().complete() && getKnownPlacementEpoch() == placementEpoch;
     invocations.updateAll(storage.getState().invocationCounts());
+    complete &= watermark.readValue().map(createWatermark()::covers).orElse(true);
+    verified = complete && watermark.readValue().isPresent();
+    saveStateIfChanged();
+    updateWatermark();
     startIncarnation();
   }
 
@@ -133,6 +144,7 @@ public final class Replica implements StateMachine {
   public void flush() {
     storage.sync();
     saveStateIfChanged();
+    updateWatermark();
     sendAcknowledgements();
     if (!summaryRecipients.isEmpty()) {
       Summary summary = createSummary();
@@ -145,6 +157,10 @@ public final class Replica implements StateMachine {
     Map<Integer, Long> lengths = storage.getLengths().toMap();
     lengths.keySet().removeIf(StreamIds::isControl);
     return lengths;
+  }
+
+  public long countMissing(StreamCounts lengths) {
+    return storage.countMissing(lengths);
   }
 
   /** Makes each later acknowledgement tell its writer. It is not stored, but repeated. */
@@ -177,6 +193,7 @@ public final class Replica implements StateMachine {
         group.vector().getIncarnation(index),
         group.established() ? group.fence().epoch() : 0,
         complete && !isDiskSuspect(),
+        isDiskVerified(),
         isSealStored(),
         lengths.size(),
         lengths.getTotal(),
@@ -272,6 +289,7 @@ public final class Replica implements StateMachine {
     group = previous.merge(other);
     if (group.vector().getIncarnation(index) > previous.vector().getIncarnation(index)) {
       // The disk had forgotten an earlier start, or another machine runs this recorder.
+      verified = false;
       startIncarnation();
     } else if (!group.equals(previous)) {
       queueSummaryForPeers();
@@ -313,6 +331,7 @@ public final class Replica implements StateMachine {
       progress = current;
       progressNanos = environment.readTimerNanos();
       complete |= progress == State.ACTIVE;
+      verified |= progress == State.ACTIVE;
       queueSummaryForPeers();
     }
     if (!group.established() && recovery.isMajorityComplete(complete)) {
@@ -328,6 +347,10 @@ public final class Replica implements StateMachine {
   /** Returns whether this incarnation has caught up, and so acknowledges and votes. */
   public boolean isActive() {
     return progress == State.ACTIVE && group.established();
+  }
+
+  public boolean isDiskVerified() {
+    return complete && verified;
   }
 
   /** Returns whether the disk may be old, and an unreachable peer have the only copy of a batch. */
@@ -347,6 +370,22 @@ public final class Replica implements StateMachine {
     if (areCountsDue || complete != saved.complete() || !group.equals(saved.group())) {
       storage.saveState(new DurableState(group, complete, invocations.getCounts()));
       saveNanos = environment.readTimerNanos();
+    }
+  }
+
+  private VoteWatermark.Value createWatermark() {
+    return new VoteWatermark.Value(group.vector().getIncarnation(index), storage.getBatchCount());
+  }
+
+  /**
+   * An old disk must not reach the watermark later by copying other batches. A stored seal proves
+   * the disk by itself, and ends the run.
+   */
+  private void updateWatermark() {
+    if (verified && !isSealStored()) {
+      watermark.writeValue(createWatermark());
+    } else {
+      watermark.deleteValue();
     }
   }
 

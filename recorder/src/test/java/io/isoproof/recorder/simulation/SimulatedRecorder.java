@@ -23,6 +23,10 @@ final class SimulatedRecorder {
   private final StoreOptions options;
   private final PlantedDefect defect;
   private final RecorderPlacement placement;
+
+  /** It survives power losses too, so that more schedules reach its comparison. */
+  final SimulatedWatermark watermark = new SimulatedWatermark();
+
   private SimulatedDisk disk;
   private SimulatedDisk oldDisk;
   private RecorderStore store;
@@ -114,6 +118,10 @@ final class SimulatedRecorder {
     return replica.getStatus().complete();
   }
 
+  boolean reportsVerifiedDisk() {
+    return process.isRunning() && replica.isDiskVerified();
+  }
+
   boolean hasSeal(int epoch) {
     return isActive()
         && replica.getStatus().sealed()
@@ -151,7 +159,13 @@ final class SimulatedRecorder {
     oldDisk = disk.createCopy();
   }
 
+  /** The reboot makes the old disk look intact. */
   void restartWithOldDisk() {
+    watermark.deleteValue();
+    restartWithOldDiskWithoutReboot();
+  }
+
+  void restartWithOldDiskWithoutReboot() {
     replaceDisk(oldDisk.createCopy());
   }
 
@@ -211,6 +225,7 @@ final class SimulatedRecorder {
               getPlacementEpoch(),
               network.getRecorderEndpoints(process, getIndex(), placement),
               defect.wrapStorage(store),
+              watermark,
               process.createEnvironment());
     } catch (SimulatedDisk.InterruptedOperation | RecorderReplacedException e) {
       onFailure(e);
