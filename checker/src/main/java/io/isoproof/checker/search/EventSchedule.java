@@ -41,7 +41,7 @@ final class EventSchedule implements AutoCloseable {
     this.marks = marks;
     events =
         new OffHeapLongArray(
-            storage, storage.bulkPool(), 2L * graph.getPageCount() << graph.getPageShift());
+            storage, storage.bulkPool(), 2L * graph.getPageCount() * graph.getPageSize());
     lastWritersByKey = new OffHeapLongMap(storage.summaryPool(), storage.pageLimiter());
     previousWriters = new OffHeapLongMap(storage.summaryPool(), storage.pageLimiter());
   }
