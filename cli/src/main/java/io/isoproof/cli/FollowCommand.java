@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
@@ -51,7 +52,9 @@ final class FollowCommand implements Callable<Integer> {
             options,
             FollowCommand::printMessage);
     Thread.ofPlatform().daemon().name("follower").start(() -> runFollower(follower));
-    Thread.ofPlatform().daemon().name("progress").start(() -> printProgress(follower));
+    DiskProbe probe =
+        new DiskProbe(List.of(directory, scratchDirectory), configuration.timeouts().agent());
+    Thread.ofPlatform().daemon().name("progress").start(() -> printProgress(follower, probe));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       follower.submitRequest(Json.MAPPER.readValue(line, CheckerMessage.class));
     }
@@ -69,14 +72,17 @@ final class FollowCommand implements Callable<Integer> {
     }
   }
 
-  private static void printProgress(RunFollower follower) {
+  /** Is silent while a disk hangs, so that the coordinator starts a checker on another machine. */
+  private static void printProgress(RunFollower follower, DiskProbe probe) {
     while (true) {
-      printMessage(
-          new CheckerMessage.Progress(
-              follower.getAnalyzedCount(),
-              follower.isCutOff(),
-              follower.listAnomalyTypes(),
-              follower.isProofWritten()));
+      if (!probe.pollHang()) {
+        printMessage(
+            new CheckerMessage.Progress(
+                follower.getAnalyzedCount(),
+                follower.isCutOff(),
+                follower.listAnomalyTypes(),
+                follower.isProofWritten()));
+      }
       LockSupport.parkNanos(PROGRESS_INTERVAL.toNanos());
     }
   }

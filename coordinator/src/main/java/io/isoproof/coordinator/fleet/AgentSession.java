@@ -7,6 +7,7 @@ import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.transport.RequestFailedException;
 import io.isoproof.transport.RequestFailedException.Reason;
@@ -37,6 +38,12 @@ public final class AgentSession {
   /** A process that fails this often on one machine cannot run there. */
   private static final int MAX_FAILURE_COUNT = 3;
 
+  /**
+   * Neither can a process of the harness whose launch takes this long while its agent reports, as
+   * on a hung disk.
+   */
+  private static final Duration LAUNCH_TIMEOUT = Duration.ofSeconds(60);
+
   private enum RunState {
     CLOSED,
     OPENING,
@@ -53,6 +60,10 @@ public final class AgentSession {
   private final Set<String> startingProcesses = new HashSet<>();
   private final Map<String, Exits> exitsByProcess = new HashMap<>();
   private final Map<String, Refusals> refusalsByProcess = new HashMap<>();
+
+  /** By the running clock, each process's first unanswered request to start on this connection. */
+  private final Map<String, Long> launchMillisByProcess = new HashMap<>();
+
   private final Throttle openThrottle;
   private AgentDescription description;
   private AgentConnection connection;
@@ -100,6 +111,7 @@ public final class AgentSession {
     description = newDescription;
     connection = newConnection;
     reportOffsetMillis = OptionalLong.empty();
+    launchMillisByProcess.clear();
     invalidateOpenRun();
   }
 
@@ -244,10 +256,14 @@ public final class AgentSession {
 
   public void startProcess(AgentRequest.StartProcess request, Consumer<Throwable> onFailure) {
     startingProcesses.add(request.name());
+    if (request.role() != Role.NODE) {
+      launchMillisByProcess.putIfAbsent(request.name(), loop.getRunningMillis());
+    }
     loop.handleCompletion(
         sendRequest(request),
         process -> {
           startingProcesses.remove(request.name());
+          launchMillisByProcess.remove(request.name());
           refusalsByProcess.remove(request.name());
           processes.put(process.name(), process);
           startMillisByProcess.put(process.name(), loop.getClockMillis());
@@ -255,6 +271,7 @@ public final class AgentSession {
         error -> {
           startingProcesses.remove(request.name());
           if (error instanceof RequestFailedException) {
+            launchMillisByProcess.remove(request.name());
             refusalsByProcess.merge(
                 request.name(),
                 new Refusals(1, EventLoop.describeError(error)),
@@ -264,7 +281,15 @@ public final class AgentSession {
         });
   }
 
-  /** Describes the last failure, if the process has repeatedly exited or been refused here. */
+  /** Returns whether the agent is yet to answer a request to start a process of the harness. */
+  public boolean isLaunching(String processName) {
+    return launchMillisByProcess.containsKey(processName);
+  }
+
+  /**
+   * Describes the last failure, if the process has repeatedly exited or been refused here, or its
+   * launch hangs.
+   */
   public Optional<String> findRepeatedFailure(String processName) {
     return Optional.ofNullable(refusalsByProcess.get(processName))
         .filter(refusals -> refusals.count() >= MAX_FAILURE_COUNT)
@@ -279,7 +304,17 @@ public final class AgentSession {
                     .map(
                         exits ->
                             "%s exited unexpectedly on %s: %s"
-                                .formatted(processName, getName(), exits.last().description())));
+                                .formatted(processName, getName(), exits.last().description())))
+        .or(() -> findHungLaunch(processName));
+  }
+
+  private Optional<String> findHungLaunch(String processName) {
+    return Optional.ofNullable(launchMillisByProcess.get(processName))
+        .filter(millis -> lastContactRunningMillis - millis > LAUNCH_TIMEOUT.toMillis())
+        .map(
+            _ ->
+                "%s cannot start on %s: its launch has taken over %ds"
+                    .formatted(processName, getName(), LAUNCH_TIMEOUT.toSeconds()));
   }
 
   public <R> CompletableFuture<R> sendRequest(AgentRequest<R> request) {
@@ -343,6 +378,10 @@ public final class AgentSession {
                           event.id() > known.last().id()
                               ? new Exits(known.count() + 1, event)
                               : known));
+      if (reported.state() == ProcessStatus.State.RUNNING
+          && !startingProcesses.contains(reported.name())) {
+        launchMillisByProcess.remove(reported.name()); // It ended after its request had timed out.
+      }
       // Reports arrive in order, so none is stale after one that has the started process.
       ProcessStatus current = processes.get(reported.name());
       if (current == null || current.pid() == reported.pid()) {

@@ -285,8 +285,9 @@ public final class WorkerSlot {
   }
 
   /**
-   * Returns whether the process runs, but has been silent for too long before its first status or
-   * before its cluster's start. Each successor gets twice the time, because it may only be slow.
+   * Returns whether the process runs or is being launched, but has been silent for too long before
+   * its first status or before its cluster's start. Each successor gets twice the time, because it
+   * may only be slow.
    */
   boolean pollStartTimeout() {
     long nowMillis = context.getClockMillis();
@@ -294,8 +295,7 @@ public final class WorkerSlot {
         Math.max(
             context.getTimeouts().agent().toMillis(),
             context.getTimeouts().startup().toMillis() / STARTUP_TIMEOUT_DIVISOR);
-    if (agentName == null
-        || !context.fleet().isProcessRunning(agentName, name)
+    if (!isRunningOrLaunching()
         || (status != null && context.clusters().isStarted(getClusterIndex()))) {
       silenceStartMillis = nowMillis;
     } else if (nowMillis - silenceStartMillis > timeoutMillis << startTimeoutCount) {
@@ -304,6 +304,13 @@ public final class WorkerSlot {
       return true;
     }
     return false;
+  }
+
+  private boolean isRunningOrLaunching() {
+    return findReadyAgent()
+        .filter(agent -> context.fleet().isAgentResponsive(agent.getName()))
+        .filter(agent -> agent.isRunning(name) || agent.isLaunching(name))
+        .isPresent();
   }
 
   void markMoved() {

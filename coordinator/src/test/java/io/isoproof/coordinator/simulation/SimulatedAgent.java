@@ -24,6 +24,9 @@ import java.util.function.Function;
 final class SimulatedAgent extends SimulatedProcess implements AgentHost {
   static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(10);
 
+  /** Whether it answers no request to start a process, as on a hung disk. It still reports. */
+  boolean hangsInLaunch;
+
   private final Map<SimulatedMachine, SimulatedConnection> connectionsByMachine = new HashMap<>();
   private AgentService service;
   private List<Runnable> periodicTasks;

@@ -5,6 +5,7 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.service.CoordinatorLink;
 import io.isoproof.coordinator.fleet.AgentConnection;
+import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.Fleet;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -109,6 +110,9 @@ final class SimulatedConnection {
 
     @Override
     public <R> CompletableFuture<R> sendRequest(AgentRequest<R> request) {
+      if (agent.hangsInLaunch && request instanceof AgentRequest.StartProcess) {
+        return simulator.failLater(AgentSession.REQUEST_TIMEOUT.toMillis());
+      }
       CompletableFuture<R> reply =
           callPeer(agentEndpoint, () -> agent.serveRequest(agentEndpoint, request));
       return delayCall(agent.machine.replyDelayMillis.applyAsInt(request), () -> reply);
