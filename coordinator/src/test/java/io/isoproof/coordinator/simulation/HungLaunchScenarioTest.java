@@ -37,7 +37,7 @@ class HungLaunchScenarioTest {
 
   @Test
   void replacementRecorderMovesToTheNextSpare() {
-    fleet.addMachines("spare-", 2, Role.RECORDER);
+    fleet.addMachines("spare-", 2, Role.RECORDER, Role.CHECKER);
     SimulatedRun run = startRun(100);
     run.scheduleInPhase(
         RunPhase.RUNNING,
