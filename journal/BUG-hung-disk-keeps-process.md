@@ -6,7 +6,7 @@
 
 **Cause.** Only a refused start counted as a failure, not an unanswered one, and the timeouts for a silent start needed a running process. The checker printed its progress from a thread that never touches the disk.
 
-**Fix.** `AgentSession` tracks unanswered starts. A worker's timeout for its start includes the launch, and any launch that takes 60 s counts as a repeated failure. The checker rewrites the modification time of its directories each second, and is silent once that has blocked for `timeouts.agent`, so another agent takes over.
+**Fix.** `AgentSession` tracks unanswered starts. A worker process moves if its launch takes `timeouts.agent`, and any launch that takes 60 s counts as a repeated failure. The checker rewrites the modification time of its directories each second, and is silent once that has blocked for `timeouts.agent`, so another agent takes over.
 
 **Limit.** A disk that still accepts that write into memory is noticed only once it blocks too.
 

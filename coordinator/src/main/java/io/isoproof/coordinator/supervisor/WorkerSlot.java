@@ -291,11 +291,12 @@ public final class WorkerSlot {
    */
   boolean pollStartTimeout() {
     long nowMillis = context.getClockMillis();
+    boolean isLaunching = isLaunchPending();
     long timeoutMillis =
         Math.max(
             context.getTimeouts().agent().toMillis(),
-            context.getTimeouts().startup().toMillis() / STARTUP_TIMEOUT_DIVISOR);
-    if (!isRunningOrLaunching()
+            isLaunching ? 0 : context.getTimeouts().startup().toMillis() / STARTUP_TIMEOUT_DIVISOR);
+    if (agentName == null || !(isLaunching || context.fleet().isProcessRunning(agentName, name))
         || (status != null && context.clusters().isStarted(getClusterIndex()))) {
       silenceStartMillis = nowMillis;
     } else if (nowMillis - silenceStartMillis > timeoutMillis << startTimeoutCount) {
@@ -306,11 +307,12 @@ public final class WorkerSlot {
     return false;
   }
 
-  private boolean isRunningOrLaunching() {
-    return findReadyAgent()
-        .filter(agent -> context.fleet().isAgentResponsive(agent.getName()))
-        .filter(agent -> agent.isRunning(name) || agent.isLaunching(name))
-        .isPresent();
+  /** A local run has no other machine, and a second request would wait for the same disk. */
+  private boolean isLaunchPending() {
+    return context.host().getManifest().usesFleet()
+        && findReadyAgent()
+            .filter(agent -> agent.isLaunching(name) && context.fleet().isAgentResponsive(agent.getName()))
+            .isPresent();
   }
 
   void markMoved() {

@@ -22,7 +22,7 @@ class HungLaunchScenarioTest {
 
   @Test
   void workerProcessMovesToAnotherMachine() {
-    SimulatedRun run = startRun(60);
+    SimulatedRun run = startRun(24);
     run.scheduleInPhase(
         RunPhase.RUNNING,
         2_000,
