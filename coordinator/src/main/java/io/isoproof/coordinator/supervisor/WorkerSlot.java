@@ -296,7 +296,8 @@ public final class WorkerSlot {
         Math.max(
             context.getTimeouts().agent().toMillis(),
             isLaunching ? 0 : context.getTimeouts().startup().toMillis() / STARTUP_TIMEOUT_DIVISOR);
-    if (agentName == null || !(isLaunching || context.fleet().isProcessRunning(agentName, name))
+    if (agentName == null
+        || !(isLaunching || context.fleet().isProcessRunning(agentName, name))
         || (status != null && context.clusters().isStarted(getClusterIndex()))) {
       silenceStartMillis = nowMillis;
     } else if (nowMillis - silenceStartMillis > timeoutMillis << startTimeoutCount) {
@@ -311,7 +312,9 @@ public final class WorkerSlot {
   private boolean isLaunchPending() {
     return context.host().getManifest().usesFleet()
         && findReadyAgent()
-            .filter(agent -> agent.isLaunching(name) && context.fleet().isAgentResponsive(agent.getName()))
+            .filter(
+                agent ->
+                    agent.isLaunching(name) && context.fleet().isAgentResponsive(agent.getName()))
             .isPresent();
   }
 

@@ -103,12 +103,12 @@ final class WorkloadMetrics {
             status.failCount(),
             status.indeterminateCount(),
             status.appendOkCount());
+    boolean isFirstAfterTakeover =
+        !countsByStream.containsKey(status.streamId())
+            && recordedCountByStream.containsKey(status.streamId());
     Counts previous =
-        countsByStream.getOrDefault(
-            status.streamId(),
-            recordedCountByStream.containsKey(status.streamId()) ? counts : Counts.ZERO);
-    if (countsByStream.containsKey(status.streamId())
-        || !recordedCountByStream.containsKey(status.streamId())) {
+        countsByStream.getOrDefault(status.streamId(), isFirstAfterTakeover ? counts : Counts.ZERO);
+    if (!isFirstAfterTakeover) {
       minRecordedTotal += Math.max(0, status.recordedCount() - getRecordedCount(status.streamId()));
     }
     recordedCountByStream.merge(status.streamId(), status.recordedCount(), Math::max);
@@ -124,7 +124,7 @@ final class WorkloadMetrics {
       cluster.runningStreams.add(status.streamId());
     }
     Counts increment = counts.addScaled(previous, -1);
-    if (recordArrival(status.streamId(), nowMillis)) {
+    if (recordArrival(status.streamId(), nowMillis, isFirstAfterTakeover)) {
       // These appends committed at unknown times, so they cannot count toward a coverage window.
       increment =
           new Counts(increment.okCount(), increment.failCount(), increment.indeterminateCount(), 0);
@@ -137,10 +137,11 @@ final class WorkloadMetrics {
     }
   }
 
-  /** Returns whether the status may be part of the backlog that follows a silence. */
-  private boolean recordArrival(int streamId, long nowMillis) {
+  /** Returns whether the status may be part of the backlog that follows a silence or a takeover. */
+  private boolean recordArrival(int streamId, long nowMillis, boolean isFirstAfterTakeover) {
     Long previousMillis = arrivalMillisByStream.put(streamId, nowMillis);
-    if (previousMillis != null && nowMillis - previousMillis > MAX_STATUS_INTERVAL_MILLIS) {
+    if (isFirstAfterTakeover
+        || (previousMillis != null && nowMillis - previousMillis > MAX_STATUS_INTERVAL_MILLIS)) {
       backlogEndMillisByStream.put(streamId, nowMillis + STATUS_PERIOD_MILLIS);
     }
     return nowMillis < backlogEndMillisByStream.getOrDefault(streamId, Long.MIN_VALUE);

@@ -529,7 +529,8 @@ record ExpectedFindings(RunTruth truth) {
 
   /** Returns whether a rebooted node stays unready, because a hung peer completes its majority. */
   private boolean restartsWithoutQuorum(SimulatedDatabase database) {
-    return truth.isBroken(truth.getDefectiveNode(database))
+    // A failure that was logged before a heal still counts, even if the peer then works again.
+    return database.brokenMillis >= truth.observer.workloadEndMillis
         && truth
             .streamNodes(database)
             .filter(node -> !node.isDefective() && isRebooted(node))

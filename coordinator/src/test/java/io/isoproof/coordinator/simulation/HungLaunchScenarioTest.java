@@ -33,6 +33,11 @@ class HungLaunchScenarioTest {
         });
 
     awaitValidOutcome(run);
+
+    var assignments = run.readLog().getWorkerAssignments();
+    assertThat(assignments).hasSize(3);
+    assertThat(assignments.get(2).timeMillis() - assignments.get(1).timeMillis())
+        .isLessThan(run.configuration.timeouts().agent().toMillis() + 1_000);
   }
 
   @Test

@@ -79,6 +79,16 @@ class WorkloadMetricsTest {
   }
 
   @Test
+  void appendsThatAnAgentQueuedWithoutACoordinatorHaveNoSample() {
+    metrics.addInheritedStream(0, 0);
+    LongStream.of(100, 200, 300).forEach(okCount -> addStatus(okCount, 0));
+    assertThat(metrics.takeCounts(1_000).appendOkCount()).isZero();
+
+    addStatus(350, 1_000);
+    assertThat(metrics.takeCounts(2_000).appendOkCount()).isEqualTo(50);
+  }
+
+  @Test
   void inheritedStreamCountsOnlyNewTransactions() {
     metrics.addInheritedStream(0, 0);
     metrics.addInheritedStream(7, 50);
