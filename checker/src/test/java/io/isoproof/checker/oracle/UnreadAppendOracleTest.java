@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class UnreadAppendOracleTest {
   private static final int HISTORY_COUNT = Integer.getInteger("oracle.histories", 400);
-  private static final String SHARED_KEYS = "xyz";
+  private static final List<Character> SHARED_KEYS = List.of('x', 'y', 'z');
 
   @ParameterizedTest
   @EnumSource(names = ".*SNAPSHOT_ISOLATION", mode = EnumSource.Mode.MATCH_ALL)
@@ -168,10 +168,10 @@ class UnreadAppendOracleTest {
     if (new CycleEnumeration(history).hasCycle(type)) {
       return false;
     }
-    if (keyIndex == SHARED_KEYS.length()) {
+    if (keyIndex == SHARED_KEYS.size()) {
       return true;
     }
-    long key = SHARED_KEYS.charAt(keyIndex);
+    long key = SHARED_KEYS.get(keyIndex);
     List<Long> elements =
         history.stream()
             .flatMap(Oracle::streamAppends)
@@ -212,7 +212,7 @@ class UnreadAppendOracleTest {
           tokens.add("r" + (char) ('a' + writer) + (random.nextInt(5) == 0 ? "1" : ""));
         }
       }
-      for (char key : SHARED_KEYS.toCharArray()) {
+      for (char key : SHARED_KEYS) {
         if (random.nextInt(16) == 0) {
           tokens.add("r" + key);
         }
