@@ -4,11 +4,15 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Gives all spellings of one number, UUID or instant the same text. */
+/** Gives all spellings of one number, character, UUID or instant the same text. */
 final class CanonicalLiterals {
   private static final Pattern INTEGER = Pattern.compile("([+-]?\\d++)N?");
   private static final Pattern HEXADECIMAL = Pattern.compile("([+-]?)0[xX](\\p{XDigit}++)N?");
@@ -17,6 +21,17 @@ final class CanonicalLiterals {
       Pattern.compile("([+-]?\\d++(?:\\.\\d*+)?(?:[eE][+-]?\\d{1,9}+)?)M?");
   private static final Pattern UUID =
       Pattern.compile("\"\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}\"");
+  private static final Pattern CHARACTER =
+      Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|o([0-7]{1,3})|(.))", Pattern.DOTALL);
+  private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cs}\\p{Z}]");
+
+  /** A quoted timestamp of which each part after the year is optional, as in Clojure. */
+  private static final Pattern TIMESTAMP =
+      Pattern.compile(
+          "\"(\\d{4})(?:(-\\d\\d)(?:(-\\d\\d)(?:(T\\d\\d)(:\\d\\d(?::\\d\\d(?:\\.\\d++)?)?)?)?)?)?(Z|[+-]\\d\\d:\\d\\d)?\"");
+
+  private static final List<String> TIMESTAMP_DEFAULTS =
+      List.of("", "-01", "-01", "T00", ":00", "Z");
   private static final int QUOTED_UUID_LENGTH = 38;
 
   /** A keyword or symbol without a namespace, or with {@code _}, which stands for none. */
@@ -80,6 +95,30 @@ final class CanonicalLiterals {
     return isUuid(literal) ? literal.toLowerCase(Locale.ROOT) : literal;
   }
 
+  /** Returns the canonical text of the EDN character {@code token}. */
+  static String normalizeCharacter(String token) {
+    Matcher matcher = CHARACTER.matcher(token);
+    if (!matcher.matches()) {
+      return token;
+    }
+    int codePoint = token.codePointAt(1);
+    if (matcher.group(3) == null) {
+      codePoint = Integer.parseInt(token.substring(2), matcher.group(1) == null ? 8 : 16);
+    }
+    String text = Character.toString(codePoint);
+    return "\\"
+        + switch (codePoint) {
+          case '\b' -> "backspace";
+          case '\f' -> "formfeed";
+          case '\n' -> "newline";
+          case '\r' -> "return";
+          case ' ' -> "space";
+          case '\t' -> "tab";
+          default ->
+              INVISIBLE_CHARACTER.matcher(text).matches() ? "u%04x".formatted(codePoint) : text;
+        };
+  }
+
   /** Returns the canonical text of the EDN element {@code tag value}. */
   static String normalizeTaggedValue(String tag, String value) {
     if (tag.equals("#uuid") && isUuid(value)) {
@@ -94,10 +133,22 @@ final class CanonicalLiterals {
 
   private static String normalizeInstant(String literal) {
     try {
-      return "\"" + OffsetDateTime.parse(literal.replace("\"", "")).toInstant() + "\"";
+      return "\"" + OffsetDateTime.parse(expandTimestamp(literal)).toInstant() + "\"";
     } catch (DateTimeParseException _) {
       return literal;
     }
+  }
+
+  private static String expandTimestamp(String literal) {
+    Matcher matcher = TIMESTAMP.matcher(literal);
+    if (!matcher.matches()) {
+      return literal.replace("\"", "");
+    }
+    return IntStream.range(0, TIMESTAMP_DEFAULTS.size())
+        .mapToObj(
+            index ->
+                Objects.requireNonNullElse(matcher.group(index + 1), TIMESTAMP_DEFAULTS.get(index)))
+        .collect(Collectors.joining());
   }
 
   private static String normalizeRatio(BigInteger numerator, BigInteger denominator) {

@@ -85,7 +85,7 @@ final class EdnScanner extends Scanner {
         yield scanUnordered(UnaryOperator.identity(), depth, keepText);
       }
       case '#' -> scanDispatchForm(depth, keepText);
-      case '\\' -> scanToken(2, keepText);
+      case '\\' -> CanonicalLiterals.normalizeCharacter(scanToken(2, keepText));
       default -> keepText && tryReadInteger() ? Long.toString(integer) : scanToken(0, keepText);
     };
   }

@@ -265,8 +265,7 @@ abstract sealed class Scanner permits EdnScanner, JsonScanner {
     }
     position = end + 1;
     return keepText
-        ? CanonicalLiterals.normalizeString(
-            StringLiterals.quoteText(StringLiterals.unescapeText(decodeText(start, end))))
+        ? CanonicalLiterals.normalizeString(StringLiterals.requoteText(decodeText(start, end)))
         : "";
   }
 

@@ -19,18 +19,28 @@ final class StringLiterals {
     return literal.append('"').toString();
   }
 
+  /** Returns the one literal for all spellings of {@code content}, the text between the quotes. */
+  static String requoteText(String content) {
+    return content.indexOf('\\') < 0
+        ? quoteText(content)
+        : escapeSurrogates(quoteText(decodeEscapes(content)));
+  }
+
   /**
    * Decodes the text between a literal's quotes. An unknown escape stays one, and so does an
    * unpaired surrogate, which UTF-8 cannot encode.
    */
   static String unescapeText(String content) {
-    if (content.indexOf('\\') < 0) {
-      return content;
-    }
-    String text =
-        ESCAPE
-            .matcher(content)
-            .replaceAll(match -> Matcher.quoteReplacement(decodeEscape(match.group(1))));
+    return content.indexOf('\\') < 0 ? content : escapeSurrogates(decodeEscapes(content));
+  }
+
+  private static String decodeEscapes(String content) {
+    return ESCAPE
+        .matcher(content)
+        .replaceAll(match -> Matcher.quoteReplacement(decodeEscape(match.group(1))));
+  }
+
+  private static String escapeSurrogates(String text) {
     return UNPAIRED_SURROGATE
         .matcher(text)
         .replaceAll(match -> "\\\\u" + HexFormat.of().toHexDigits(match.group().charAt(0)));
