@@ -101,6 +101,7 @@ public final class Replica implements StateMachine {
     writers = new WriterCounter(environment.readTimerNanos());
     admission = new AdmissionControl(storage::getCompactionBacklog, environment.timer());
     group = storage.getState().group();
+    requireCurrentPlacement();
     // The directory of an earlier placement lacks what the machines in between acknowledged.
     complete = storage.getState().complete() && getKnownPlacementEpoch() == placementEpoch;
     invocations.updateAll(storage.getState().invocationCounts());
@@ -289,6 +290,7 @@ public final class Replica implements StateMachine {
     group = previous.merge(other);
     if (group.vector().getIncarnation(index) > previous.vector().getIncarnation(index)) {
       // The disk had forgotten an earlier start, or another machine runs this recorder.
+      requireCurrentPlacement();
       verified = false;
       startIncarnation();
     } else if (!group.equals(previous)) {
@@ -306,10 +308,13 @@ public final class Replica implements StateMachine {
     return CrashVector.getPlacementEpoch(group.vector().getIncarnation(index));
   }
 
-  private void startIncarnation() {
+  private void requireCurrentPlacement() {
     if (getKnownPlacementEpoch() > placementEpoch) {
       throw new RecorderReplacedException(index, getKnownPlacementEpoch());
     }
+  }
+
+  private void startIncarnation() {
     group =
         group.withVector(
             group.vector().withNextIncarnation(index, placementEpoch, environment.random()));

@@ -262,6 +262,22 @@ final class RecorderServerTest {
   }
 
   @Test
+  void startInAnEarlierPlacementEpochLeavesTheDirectoryComplete() throws Exception {
+    RecorderGroup initial = group;
+    RecorderLocation location = new RecorderLocation(group.addresses().getFirst(), 2, "");
+    group =
+        new RecorderGroup(
+            "test", group.parsePlacement().mergeLocation(0, location).formatAddresses(), null);
+    startAllServers();
+    servers.remove(0).close();
+    group = initial;
+
+    assertThatThrownBy(() -> startServer(0)).isInstanceOf(RecorderReplacedException.class);
+
+    assertThat(directory.resolve("r0/membership")).exists();
+  }
+
+  @Test
   void storedSealDeletesTheWatermark() throws Exception {
     startAllServers();
     Path watermark = SharedMemoryWatermark.resolvePath("test", directory.resolve("r0"));
