@@ -285,17 +285,19 @@ public final class WorkerSlot {
   }
 
   /**
-   * Returns whether the process runs, but has been silent for too long before its first status or
-   * before its cluster's start. Each successor gets twice the time, because it may only be slow.
+   * Returns whether the process runs or is being launched, but has been silent for too long before
+   * its first status or before its cluster's start. Each successor gets twice the time, because it
+   * may only be slow.
    */
   boolean pollStartTimeout() {
     long nowMillis = context.getClockMillis();
+    boolean isLaunching = isLaunchPending();
     long timeoutMillis =
         Math.max(
             context.getTimeouts().agent().toMillis(),
-            context.getTimeouts().startup().toMillis() / STARTUP_TIMEOUT_DIVISOR);
+            isLaunching ? 0 : context.getTimeouts().startup().toMillis() / STARTUP_TIMEOUT_DIVISOR);
     if (agentName == null
-        || !context.fleet().isProcessRunning(agentName, name)
+        || !(isLaunching || context.fleet().isProcessRunning(agentName, name))
         || (status != null && context.clusters().isStarted(getClusterIndex()))) {
       silenceStartMillis = nowMillis;
     } else if (nowMillis - silenceStartMillis > timeoutMillis << startTimeoutCount) {
@@ -304,6 +306,16 @@ public final class WorkerSlot {
       return true;
     }
     return false;
+  }
+
+  /** A local run has no other machine, and a second request would wait for the same disk. */
+  private boolean isLaunchPending() {
+    return context.host().getManifest().usesFleet()
+        && findReadyAgent()
+            .filter(
+                agent ->
+                    agent.isLaunching(name) && context.fleet().isAgentResponsive(agent.getName()))
+            .isPresent();
   }
 
   void markMoved() {
