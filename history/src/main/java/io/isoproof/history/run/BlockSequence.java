@@ -14,6 +14,7 @@ import io.isoproof.history.segment.ClockSamples;
 import io.isoproof.history.segment.RowDecoder;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentRows;
+import io.isoproof.history.segment.SegmentSummary;
 import io.isoproof.history.segment.WallTimes;
 import io.isoproof.history.time.StampMapper;
 import io.isoproof.history.time.Timeline;
@@ -51,6 +52,10 @@ final class BlockSequence {
           Outcome.FAIL,
           List.of(),
           Timing.of(Timing.NO_START, Timing.NO_END));
+
+  /** How many blocks' samples are decoded at a time. Each may take several MiB of the heap. */
+  private static final int SAMPLE_BATCH_SIZE =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 1, 32);
 
   private final List<StoredBlock> blocks = new CopyOnWriteArrayList<>();
   private final List<Publication> publications = new CopyOnWriteArrayList<>();
@@ -94,18 +99,34 @@ final class BlockSequence {
   }
 
   void addBlocks(List<StoredBlock> added) {
-    int blockIndex = blocks.size();
+    int firstIndex = blocks.size();
     blocks.addAll(added);
-    for (StoredBlock block : added) {
-      if (block.getSummary().lastSamples().isEmpty()) {
-        timelineBuilder.addSegment(block.getSummary(), _ -> List.of());
-      } else {
-        ClockSamples samples = block.readSection(Segment::readClockSamples);
-        timelineBuilder.addSegment(block.getSummary(), samples::getSamples);
-        extents.addBlock(blockIndex, block.getSummary(), samples);
-      }
-      blockIndex++;
+    for (int from = 0; from < added.size(); from += SAMPLE_BATCH_SIZE) {
+      indexSamples(
+          firstIndex + from, added.subList(from, Math.min(added.size(), from + SAMPLE_BATCH_SIZE)));
     }
+  }
+
+  private void indexSamples(int firstIndex, List<StoredBlock> batch) {
+    List<Optional<ClockSamples>> decoded =
+        batch.parallelStream().map(BlockSequence::readClockSamples).toList();
+    for (int index = 0; index < batch.size(); index++) {
+      SegmentSummary summary = batch.get(index).getSummary();
+      Optional<ClockSamples> samples = decoded.get(index);
+      if (samples.isPresent()) {
+        timelineBuilder.addSegment(summary, samples.get()::getSamples);
+        extents.addBlock(firstIndex + index, summary, samples.get());
+      } else {
+        timelineBuilder.addSegment(summary, _ -> List.of());
+      }
+    }
+    timelineBuilder.indexSamples();
+  }
+
+  private static Optional<ClockSamples> readClockSamples(StoredBlock block) {
+    return block.getSummary().lastSamples().isEmpty()
+        ? Optional.empty()
+        : Optional.of(block.readSection(Segment::readClockSamples));
   }
 
   /** Publishes the blocks of a growing run that the timeline has passed. */

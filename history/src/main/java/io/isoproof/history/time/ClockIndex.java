@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * When one recorder clock was sampled, and when it had links to other clocks. The contents do not
- * depend on the order of the additions. One thread owns an instance.
+ * depend on the order of the additions. Any thread may add, and one may query while none does.
  */
 final class ClockIndex {
   /** A bucket has the readings of 262 ms. */
@@ -64,13 +64,13 @@ final class ClockIndex {
     return reading >> PERIOD_SHIFT;
   }
 
-  void addSamples(long bucket, long weight, int recorderMask) {
+  synchronized void addSamples(long bucket, long weight, int recorderMask) {
     weightsByBucket.addTo(bucket, weight);
     recorderMasksByBucket.put(
         bucket, recorderMasksByBucket.getOrDefault(bucket, -1) & recorderMask);
   }
 
-  void addPeriodicLink(Handover added) {
+  synchronized void addPeriodicLink(Handover added) {
     List<Handover> links =
         linksByPeriod.computeIfAbsent(getPeriod(added.from().reading()), _ -> new ArrayList<>(2));
     links.removeIf(
@@ -105,7 +105,7 @@ final class ClockIndex {
     return reachability;
   }
 
-  void addLinkRange(LinkRange added) {
+  synchronized void addLinkRange(LinkRange added) {
     NavigableMap<Long, LinkRange> ranges =
         rangesByTarget.computeIfAbsent(ClockId.of(added.lastLink().to()), _ -> new TreeMap<>());
     NavigableMap<Long, LinkRange> candidates =

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds the links and the weights of one stream's samples to each {@link ClockIndex}. A sample's
  * weight is the number of recorders that the stream reaches, so that the majority side of a
- * partition has more weight at equal sample rates. One thread owns an instance.
+ * partition has more weight at equal sample rates. One thread at a time uses an instance.
  */
 final class StreamIndexer {
   /** The stream reaches a clock for this long after a sample of it. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,9 @@ public final class TimelineBuilder {
       Comparator.comparingLong((Handover exit) -> exit.to().reading())
           .thenComparing(EXIT_ORDER.reversed());
 
-  private final Map<ClockId, ClockState> clocks = new HashMap<>();
+  private final Map<ClockId, ClockState> clocks = new ConcurrentHashMap<>();
   private final Map<Integer, StreamIndexer> indexersByStream = new HashMap<>();
+  private final Map<StreamIndexer, List<List<ClockSample>>> pendingSamples = new HashMap<>();
   private @Nullable ClockSample firstSample;
 
   private static final class ClockState {
@@ -61,17 +63,19 @@ public final class TimelineBuilder {
   }
 
   /**
-   * Adds the next segment of the history.
+   * Adds the next segment of the history. It keeps the samples until {@link #indexSamples}.
    *
    * @param sampleReader returns the segment's samples for a stream index, in recorded order
    */
   public void addSegment(SegmentSummary summary, IntFunction<List<ClockSample>> sampleReader) {
     for (int streamIndex = 0; streamIndex < summary.ranges().size(); streamIndex++) {
-      indexersByStream
-          .computeIfAbsent(
+      StreamIndexer indexer =
+          indexersByStream.computeIfAbsent(
               summary.ranges().get(streamIndex).stream(),
-              _ -> new StreamIndexer(clock -> getClockState(clock).index))
-          .addSamples(sampleReader.apply(streamIndex));
+              _ -> new StreamIndexer(clock -> getClockState(clock).index));
+      pendingSamples
+          .computeIfAbsent(indexer, _ -> new ArrayList<>())
+          .add(sampleReader.apply(streamIndex));
     }
     ClockSample first = summary.firstSample();
     if (first != null && (firstSample == null || first.stream() < firstSample.stream())) {
@@ -96,6 +100,13 @@ public final class TimelineBuilder {
     }
   }
 
+  /** Indexes the samples of the added segments, in parallel by stream. */
+  public void indexSamples() {
+    List.copyOf(pendingSamples.entrySet()).parallelStream()
+        .forEach(entry -> entry.getValue().forEach(entry.getKey()::addSamples));
+    pendingSamples.clear();
+  }
+
   /** Returns whether {@link #buildTimeline} reaches past all rows of a growing run's segment. */
   public boolean isSettled(SegmentSummary summary) {
     return summary.lastSamples().stream()
@@ -109,6 +120,7 @@ public final class TimelineBuilder {
    * @param complete whether all segments have been added
    */
   public Timeline buildTimeline(boolean complete) {
+    indexSamples();
     if (firstSample == null) {
       return Timeline.EMPTY;
     }
