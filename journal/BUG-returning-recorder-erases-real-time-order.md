@@ -18,7 +18,7 @@ The final check then dropped the announced proof, and nothing compared the verdi
 - `LiveCheck` keeps an announced proof that the final timeline does not order. `verify --history` confirms it by finding its samples in the history, so stored proofs do not depend on the reader's choice of spans either.
 - A check without a proof is `unknown` if the run's log has an announced anomaly that its models forbid.
 
-**Cost.** Opening a history now reads the clock samples of every segment, on one thread. For 9.9 million samples, which 1,000 processes record in 33 s, that took 1.2 s of CPU time instead of 0.07 s (the last of three openings on a loaded machine).
+**Cost.** Opening a history now reads the clock samples of every segment, which [delays a cold check](cost-of-fixes.md). For 9.9 million samples, which 1,000 processes record in 33 s, that took 1.2 s of CPU time instead of 0.07 s (the last of three openings on a loaded machine).
 
 **What failed.** The first version passed every test, but followed a link from a dead clock to a recorder that started seconds later, and skipped the time between. Counting the unordered transactions of the old and the new reader in 300 simulated runs showed it. The totals are now 162,014 and 161,148, with no false order. Seven of those runs have lost order for more than five transactions: at most 63 with true clock rates, and 483 where all clocks step and freeze.
 

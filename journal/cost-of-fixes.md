@@ -17,4 +17,6 @@ bin/benchmark check --transactions 360m --cold --repeats 1 --check-options '--me
 
 The sweep of every node accounts for the later verdict, and its cost [grows with the keys](../docs/performance.md#the-sweep-of-every-node). No full night was run.
 
-The check took 11.4 s (10.1 to 12.6) at `f3b0220`, and the rest has not been profiled. Since then, opening a history reads all its clock samples in one thread, and the first read of a segment saves its batch order.
+The check took 11.4 s (10.1 to 12.6) at `f3b0220`. Most of the rest came from `3ad2a43c`, [since which](BUG-returning-recorder-erases-real-time-order.md) opening a history reads all its clock samples, and did so in one thread. Saving the batch order of segments had about 1% of a profile's samples, and is parallel.
+
+The samples are now decoded in parallel by block, and indexed in parallel by stream. On a 32-core AMD EPYC VM with a busier host, that reduced the cold check from 19.2 s (17.2 to 20.4) at `20d039cb` to 15.2 s (14.5 to 15.4) at `29312c7e`. The target of 15 s was missed in two of those three runs. A check without real-time order still reads the samples before it begins.
