@@ -1,5 +1,6 @@
 package io.isoproof.databases.external;
 
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -165,8 +166,13 @@ final class ClientProgram implements LineProcess.Listener {
   }
 
   private static JsonNode parseLine(String line) {
+    byte[] bytes = line.getBytes(UTF_8); // The byte parser accepts a byte-order mark.
     try {
-      return MAPPER.readTree(line.getBytes(UTF_8)); // The byte parser accepts a byte-order mark.
+      try {
+        return MAPPER.readTree(bytes);
+      } catch (StreamConstraintsException _) {
+        return MAPPER.readTree(ReplyAbbreviator.abbreviateLine(bytes));
+      }
     } catch (IOException _) {
       return MAPPER.missingNode();
     }

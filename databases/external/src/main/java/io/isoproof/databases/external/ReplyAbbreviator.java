@@ -1,5 +1,6 @@
 package io.isoproof.databases.external;
 
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -15,21 +16,40 @@ import java.io.StringWriter;
 import java.util.function.Consumer;
 
 /**
- * Shortens one overlong JSON line as it arrives, so that a huge corrupt value remains evidence
+ * Shortens one JSON line that is overlong or exceeds a default limit of the parser, as it arrives, so that a huge corrupt value remains evidence
  * against the database. Owned by one thread.
  */
 final class ReplyAbbreviator extends OutputStream {
   static final int MAX_ELEMENT_COUNT = MicroOperation.Read.MAX_ELEMENT_COUNT;
   private static final int MAX_STRING_LENGTH = 1_000;
-  private static final JsonFactory FACTORY = new JsonFactory();
+  private static final int MAX_DEPTH = 100;
+
+  /** Bounds the parser's memory. No number is converted, so its length costs no more time. */
+  private static final StreamReadConstraints CONSTRAINTS =
+      StreamReadConstraints.builder()
+          .maxNumberLength(StreamReadConstraints.DEFAULT_MAX_STRING_LEN)
+          .maxNameLength(StreamReadConstraints.DEFAULT_MAX_STRING_LEN)
+          .maxNestingDepth(100_000)
+          .build();
+
+  /** Not shared, because it retains every field name. */
+  private final JsonFactory factory = JsonFactory.builder().streamReadConstraints(CONSTRAINTS).build();
 
   private final StringWriter text = new StringWriter();
-  private final JsonParser parser = FACTORY.createNonBlockingByteArrayParser();
-  private final JsonGenerator generator = FACTORY.createGenerator(text);
+  private final JsonParser parser = factory.createNonBlockingByteArrayParser();
+  private final JsonGenerator generator = factory.createGenerator(text);
   private final Consumer<String> lineConsumer;
 
   ReplyAbbreviator(Consumer<String> lineConsumer) throws IOException {
     this.lineConsumer = lineConsumer;
+  }
+
+  static String abbreviateLine(byte[] line) throws IOException {
+    StringBuilder result = new StringBuilder();
+    try (ReplyAbbreviator abbreviator = new ReplyAbbreviator(result::append)) {
+      abbreviator.write(line);
+    }
+    return result.toString();
   }
 
   @Override
@@ -58,6 +78,10 @@ final class ReplyAbbreviator extends OutputStream {
   }
 
   private void copyToken() throws IOException {
+    JsonToken token = parser.currentToken();
+    if (parser.getParsingContext().getNestingDepth() > MAX_DEPTH + (token.isStructStart() ? 1 : 0)) {
+      return;
+    }
     for (JsonStreamContext context = parser.getParsingContext();
         context != null;
         context = context.getParent()) {
@@ -65,10 +89,17 @@ final class ReplyAbbreviator extends OutputStream {
         return;
       }
     }
-    if (parser.hasToken(JsonToken.VALUE_STRING) && parser.getTextLength() > MAX_STRING_LENGTH) {
-      generator.writeString(parser.getText().substring(0, MAX_STRING_LENGTH) + "...");
+    if (parser.getTextLength() > MAX_STRING_LENGTH) {
+      String prefix = parser.getText().substring(0, MAX_STRING_LENGTH) + "...";
+      if (token == JsonToken.FIELD_NAME) {
+        generator.writeFieldName(prefix);
+      } else {
+        generator.writeString(prefix);
+      }
+    } else if (token.isNumeric()) {
+      generator.writeNumber(parser.getText());
     } else {
-      generator.copyCurrentEventExact(parser);
+      generator.copyCurrentEvent(parser);
     }
   }
 

@@ -89,6 +89,27 @@ class ExternalPluginTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "'7' * 1001",
+        "'7' * 5000000",
+        "'7' * 17000000",
+        "'0.' + '7' * 1001",
+        "'[' * 5000 + ']' * 5000",
+        "json.dumps({'k' * 60000: 1})"
+      })
+  void elementBeyondALimitOfTheJsonParserIsCorrupt(String elementCode) throws Exception {
+    openDatabase(
+        "reply.update(reads=[[5, 'X', 6]]); print(json.dumps(reply).replace('\"X\"', %s), flush=True); reply = None"
+            .formatted(elementCode));
+    MicroOperation.Read read = new MicroOperation.Read(FAULTY_KEY);
+
+    openClient(LONG_TIMEOUT).executeTransaction(new Transaction(List.of(read), NODES.getFirst()));
+
+    assertThat(read.getResult()).containsExactly(5, MicroOperation.Read.CORRUPT_ELEMENT, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "print('Connecting...\\n\\n[1]\\n{\"id\": \\nnull')",
         "print(line)",
         "print(json.dumps({'id': 999, 'outcome': 'fail'}))",
