@@ -97,6 +97,18 @@ final class IncompleteLists {
     return listKeys(index -> isShorter(nodeIndex, index, longestLengths[index]));
   }
 
+  /**
+   * Returns whether another node has served a longer list. That can exceed the expected length, if
+   * a reread was the first to return an indeterminate append.
+   */
+  boolean isBehindOtherNode(int nodeIndex) {
+    return Arrays.stream(lengthsByNode)
+        .anyMatch(
+            lengths ->
+                IntStream.range(0, keys.size())
+                    .anyMatch(index -> isShorter(nodeIndex, index, lengths[index])));
+  }
+
   private boolean isShorter(int nodeIndex, int keyIndex, int otherLength) {
     int length = lengthsByNode[nodeIndex][keyIndex];
     return length != KeyPage.UNREAD && length < otherLength;

@@ -65,10 +65,13 @@ final class SweptNode {
   /** {@link #firstUnansweredMillis}, or the node's restart if that came later. */
   private long silenceStartMillis;
 
-  /** For how long since {@link #silenceStartMillis} the node may have lacked a quorum. */
-  private long quorumLossMillis;
+  /** For how long since {@link #silenceStartMillis} the silence was {@link #excused}. */
+  private long excusedMillis;
 
-  private boolean mayLackQuorum;
+  /** Whether the harness may keep the node down, or without a quorum. */
+  private boolean excused;
+
+  private long restartMillis = Long.MIN_VALUE;
   private long silenceSampleMillis;
   private String lastError = "";
   private @Nullable Long failedKey;
@@ -98,6 +101,11 @@ final class SweptNode {
   /** Returns whether it has a lag that further rereads may clear. */
   boolean canCatchUp() {
     return isLagging() && !lagFinal;
+  }
+
+  /** Returns {@code deadlineMillis}, or the end of the recovery from a restart if that is later. */
+  long computeLagDeadlineMillis(long deadlineMillis) {
+    return Math.max(deadlineMillis, restartMillis + context.getTimeouts().recovery().toMillis());
   }
 
   private boolean isLagging() {
@@ -154,7 +162,7 @@ final class SweptNode {
 
   private void restartSilence(long startMillis) {
     silenceStartMillis = startMillis;
-    quorumLossMillis = 0;
+    excusedMillis = 0;
   }
 
   /**
@@ -164,10 +172,10 @@ final class SweptNode {
    */
   void sampleSilence(boolean mayLackQuorum) {
     long nowMillis = context.getClockMillis();
-    this.mayLackQuorum = mayLackQuorum;
-    quorumLossMillis += mayLackQuorum ? nowMillis - silenceSampleMillis : 0;
+    excused = mayLackQuorum || supervisor.isInterrupted(name);
+    excusedMillis += excused ? nowMillis - silenceSampleMillis : 0;
     silenceSampleMillis = nowMillis;
-    long restartMillis = supervisor.findRestartMillis(name).orElse(Long.MIN_VALUE);
+    restartMillis = supervisor.findRestartMillis(name).orElse(restartMillis);
     if (restartMillis > silenceStartMillis) {
       restartSilence(restartMillis);
     }
@@ -184,9 +192,8 @@ final class SweptNode {
     if (!lastFailedHosts.isEmpty()) {
       unansweredHosts.removeIf(host -> answeredByHost.getOrDefault(host, false));
       // It is not to blame if the harness may keep it down, or if only one route to it failed.
-      boolean isExcused = mayLackQuorum || supervisor.isInterrupted(name);
       boolean isConfirmed =
-          !isExcused
+          !excused
               && (!context.host().getManifest().usesFleet()
                   || unansweredHosts.stream().filter(repeatedlyFailedHosts::contains).count() > 1
                   || !supervisor.pollReadiness(name, firstUnansweredMillis));
@@ -195,7 +202,7 @@ final class SweptNode {
           Math.max(
               context.getTimeouts().recovery().toMillis(),
               2 * context.getTimeouts().agent().toMillis());
-      long sinceMillis = silenceStartMillis + (isExcused ? 0 : quorumLossMillis);
+      long sinceMillis = silenceStartMillis + (excused ? 0 : excusedMillis);
       if (timedOut || passStartMillis - sinceMillis >= timeoutMillis || status == Status.FAILED) {
         setStatus(
             isConfirmed ? Status.FAILED : Status.NOT_CHECKED,

@@ -122,8 +122,11 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
   private long measureClockPauseMillis() {
     long unsampledMillis =
         truth.observer.workloadEndMillis - toVirtualMillis(truth.log.getWorkloadMillis());
-    return Math.max(
-        run.hasClockPaused ? run.clockPauseMillis : 0, truth.healed ? unsampledMillis : 0);
+    // If a coordinator fails before it starts a worker, its successor moves the origin.
+    long originShiftMillis = Math.max(0, toVirtualMillis(0) - truth.observer.workloadStartMillis);
+    return originShiftMillis
+        + Math.max(
+            run.hasClockPaused ? run.clockPauseMillis : 0, truth.healed ? unsampledMillis : 0);
   }
 
   private void checkTimeline(Node node) {
@@ -140,6 +143,8 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
               : Math.min(truth.observer.workloadEndMillis, toVirtualMillis(interval.endMillis()));
       require(
           interval.state() != NodeState.UP
+              // After the workload, the timeline's clock pauses for as long as no coordinator runs.
+              || interval.startMillis() > truth.log.getWorkloadMillis()
               || truth
                       .getSamples(node)
                       .running()

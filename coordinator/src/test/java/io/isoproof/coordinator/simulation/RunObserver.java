@@ -44,6 +44,9 @@ final class RunObserver {
       TickSet planCommits,
       List<NodeSamples> nodes) {}
 
+  /** When the start of the workload was logged, or -1. */
+  long workloadStartMillis = -1;
+
   /** When the workload's last phase ended, or -1. */
   long workloadEndMillis = -1;
 
@@ -186,6 +189,11 @@ final class RunObserver {
       if (sweep.revealedKey() != null) {
         clustersWithLoggedConfirmation.add(sweep.clusterIndex());
       }
+    }
+    if (workloadStartMillis < 0
+        && record instanceof ControlRecord.PhaseStarted start
+        && start.phase() == RunPhase.RUNNING) {
+      workloadStartMillis = logEndMillis;
     }
     if (workloadEndMillis < 0
         && record instanceof ControlRecord.PhaseStarted start

@@ -9,6 +9,8 @@ import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.ScheduleOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Failures of the harness keep a node from answering the sweep. */
 class SilentNodeScenarioTest extends SweepScenario {
@@ -69,6 +71,30 @@ class SilentNodeScenarioTest extends SweepScenario {
         });
 
     assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.PASSED);
+  }
+
+  @Test
+  void timeWithoutAnAgentToRestartAnExitedNodeDoesNotCountTowardTheTimeout() {
+    startRun(DatabaseDefect.NONE);
+    run.database.recoveryMillis = 30_000;
+    injector.scheduleMachineFailure(25_000, "node-3", FailureKind.BROKEN_ROUTE, 50_000);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        28_000,
+        () -> run.database.getNode(2).exitProcess(SimulatedDatabase.NORMAL_EXIT_CODE));
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.PASSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"80000, VALID", "120000, UNHEALTHY"})
+  void laggingNodeHasTheTimeoutFromItsRestartOn(int lagMillis, Kind expectedKind) {
+    startRun(DatabaseDefect.NONE);
+    run.database.lagMillis = lagMillis;
+    run.database.recoveryMillis = 10_000;
+    runWhenLagIsLogged(() -> stopNodeWithAgent(2, 40_000));
+
+    awaitOutcome(expectedKind);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
@@ -264,7 +265,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
     List<RunTruth.Node> nodes =
         clusters.stream()
             .flatMap(truth::streamNodes)
-            .filter(node -> node.machine().equals(machine))
+            .filter(node -> failure.hidesAgent(node.machine()))
             .toList();
     return switch (step) {
       case START ->
@@ -275,8 +276,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
               || nodes.stream()
                   .allMatch(
                       node ->
-                          (node.database().pinsReads
-                                  || truth.log.getNodeTimeline().hasBeenUp(node.name()))
+                          canCheckWithoutAgent(node, startMillis)
                               && truth
                                   .getSamples(node)
                                   .ready()
@@ -290,6 +290,16 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                   && truth.log.getFaults().stream()
                       .noneMatch(fault -> fault.agents().contains(machine.name)));
     };
+  }
+
+  /** Without a pinned read, a node must be ready, which its agent has to confirm once. */
+  private boolean canCheckWithoutAgent(RunTruth.Node node, long timeMillis) {
+    long elapsedMillis = timeMillis - run.getStartMillis(RunPhase.RUNNING);
+    return (node.database().pinsReads && !node.database().isUnreadable(node.index()))
+        || truth.log.getNodeTimeline().listIntervals(node.name()).stream()
+            .anyMatch(
+                interval ->
+                    interval.state() == NodeState.UP && interval.startMillis() <= elapsedMillis);
   }
 
   /** Only the loss of most nodes ends a cluster's start, because some databases run with half. */
