@@ -12,6 +12,7 @@ import io.isoproof.run.state.CheckerLag;
 import io.isoproof.run.state.RunStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a run from the last phase in its log to its verdict. Owned by the event loop. */
@@ -80,14 +81,15 @@ final class RunPhases {
         && context.getConfiguration().durability()
         && context.log().canWorkersRecord()) {
       SweepPhase sweeps = new SweepPhase(context, predecessorLog, supervisors, phases);
+      BooleanSupplier isSweepDue = () -> !sweepPrevented && sweeps.needsRepetition();
       do {
         sweepPrevented = sweeps.runSweeps(timer);
-        awaitLastHeals(workload);
-      } while (!sweepPrevented && sweeps.needsRepetition());
+        awaitLastHeals(workload, isSweepDue);
+      } while (isSweepDue.getAsBoolean());
     } else {
       workload.awaitIdleWorkers();
       timer.endPhase("heal");
-      awaitLastHeals(workload);
+      awaitLastHeals(workload, () -> false);
     }
     supervisors.faults().getFaultLog().reportOpenFaultsAsStuck();
     HealthSection health = context.getConfiguration().health();
@@ -100,19 +102,21 @@ final class RunPhases {
     }
     supervisors.nodes().awaitLastReports();
     supervisors.logs().finishReading(supervisors::isNodeExempt, supervisors.nodes()::isStopPending);
-    workload.awaitHeals(context::isMachineLost);
+    workload.awaitHeals(() -> false);
     supervisors.faults().getFaultLog().reportOpenFaultsAsStuck();
     supervisors.nodes().finishTimeline();
     timer.endPhase("stop");
   }
 
-  private void awaitLastHeals(WorkloadPhase workload) {
-    workload.awaitHeals(context::isMachineLost);
-    if (!sweepPrevented && !supervisors.faults().getFaultLog().listOpenFaults().isEmpty()) {
+  private void awaitLastHeals(WorkloadPhase workload, BooleanSupplier isSweepDue) {
+    workload.awaitHeals(isSweepDue);
+    if (!sweepPrevented
+        && !isSweepDue.getAsBoolean()
+        && !supervisors.faults().getFaultLog().listOpenFaults().isEmpty()) {
       // This coordinator's own link may be why the agents have not confirmed their heals.
       sweepPrevented = !phases.awaitDurableLog();
       supervisors.nodes().awaitReports();
-      workload.awaitReturningAgents();
+      workload.awaitReturningAgents(isSweepDue);
     }
   }
 

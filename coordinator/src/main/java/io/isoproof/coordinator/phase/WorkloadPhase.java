@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 
 /** Runs the workload with its faults, and ends both. Owned by the event loop. */
 record WorkloadPhase(RunContext context, Supervisors supervisors) {
@@ -120,7 +120,7 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
   }
 
   /** Lets the agents of stuck faults reconnect, and awaits the heals on those that do. */
-  void awaitReturningAgents() {
+  void awaitReturningAgents(BooleanSupplier isSweepDue) {
     context
         .loop()
         .runUntil(
@@ -133,14 +133,17 @@ record WorkloadPhase(RunContext context, Supervisors supervisors) {
                                 || context.isMachineLost(part.agent())
                                 || context.fleet().isAgentResponsive(part.agent())),
             ActiveCoordinator.RECONNECTION_TIMEOUT);
-    awaitHeals(context::isMachineLost);
+    awaitHeals(isSweepDue);
   }
 
-  void awaitHeals(Predicate<String> exemptAgents) {
+  /** Returns early if {@code isSweepDue}, because no cluster waits for another's heal. */
+  void awaitHeals(BooleanSupplier isSweepDue) {
     context
         .loop()
         .runUntil(
-            () -> supervisors.faults().getFaultLog().isSettled(exemptAgents),
+            () ->
+                supervisors.faults().getFaultLog().isSettled(context::isMachineLost)
+                    || isSweepDue.getAsBoolean(),
             supervisors.faults().computeHealTimeout());
   }
 }

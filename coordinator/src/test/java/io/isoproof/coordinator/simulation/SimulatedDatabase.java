@@ -338,6 +338,11 @@ final class SimulatedDatabase {
     nodes[defectiveNodeIndex].broken = true;
   }
 
+  /** Keeps the last node from applying any append that follows its skipped one in that key. */
+  void stallDivergedKey() {
+    replicas.get(defectiveNodeIndex).stallsSkippedKey = true;
+  }
+
   void deleteData(String nodeName) {
     dataDeleted = true;
     replicas.get(SimulatedNode.parseIndex(nodeName)).truncateLog(0);

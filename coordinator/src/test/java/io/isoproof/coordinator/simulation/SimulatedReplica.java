@@ -16,6 +16,9 @@ final class SimulatedReplica {
   /** An entry that this node never applies, or null. */
   Entry skippedEntry;
 
+  /** Whether it applies no later entry of the key of {@link #skippedEntry} either. */
+  boolean stallsSkippedKey;
+
   private final Map<Long, List<Long>> listsByKey = new HashMap<>();
   private int appliedCount;
 
@@ -23,10 +26,17 @@ final class SimulatedReplica {
   void applyEntries(List<Entry> log, long maxCommitMillis) {
     while (appliedCount < storedCount && log.get(appliedCount).commitMillis() <= maxCommitMillis) {
       Entry entry = log.get(appliedCount++);
-      if (!entry.equals(skippedEntry)) {
+      if (!isSkipped(entry)) {
         listsByKey.computeIfAbsent(entry.key(), _ -> new ArrayList<>()).add(entry.value());
       }
     }
+  }
+
+  private boolean isSkipped(Entry entry) {
+    return entry.equals(skippedEntry)
+        || (stallsSkippedKey
+            && entry.key() == skippedEntry.key()
+            && entry.commitMillis() > skippedEntry.commitMillis());
   }
 
   /** Forgets all but the first {@code count} entries. */

@@ -112,10 +112,9 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
     }
   }
 
-  /** If the confirmation fails, an append that every node lacks may be lost, and is no lag. */
+  /** If the sweep fails, an append that every node lacks may be lost, and is no lag. */
   private boolean lacksOnlyUnconfirmedAppends(int nodeIndex, ClusterSwept sweep) {
     return sweep.failure() != null
-        && sweep.failure().contains("the appends that tell loss from lag")
         && !database.reads.lacksAppend(nodeIndex, /* ignoresUnreadAppends= */ true);
   }
 
