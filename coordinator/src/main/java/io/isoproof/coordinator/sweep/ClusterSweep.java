@@ -388,7 +388,7 @@ public final class ClusterSweep {
   private void pollReads() {
     long nowMillis = context.getClockMillis();
     nodes.stream()
-        .filter(SweptNode::hasUnansweredRead)
+        .filter(node -> node.hasUnansweredRead() || node.canCatchUp())
         .forEach(node -> node.sampleSilence(mayLackQuorum(node)));
     if (tasks.hasTasks() || nowMillis < nextPassMillis) {
       return;
@@ -404,7 +404,7 @@ public final class ClusterSweep {
     listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks));
     deactivateSilentNodes();
     if (state == State.CONVERGE) {
-      nodes.forEach(node -> recordLag(node, startMillis >= recoveryDeadlineMillis));
+      nodes.forEach(node -> recordLag(node, isLagOverdue(node, startMillis)));
       recordMissingAppends(startMillis);
     }
     if (!loggedStatuses.equals(listStatuses())) {
@@ -470,10 +470,12 @@ public final class ClusterSweep {
   private void evaluatePass(long startMillis) {
     List<SweptNode> pendingNodes = reads.listPendingNodes();
     // After the deadline, a node that lags has failed, unless its reads are routed to another.
-    boolean awaitsLag = startMillis < recoveryDeadlineMillis;
     boolean awaitsNode =
         pendingNodes.stream()
-            .anyMatch(node -> node.hasUnansweredRead() || (awaitsLag && node.canCatchUp()));
+            .anyMatch(
+                node ->
+                    node.hasUnansweredRead()
+                        || (node.canCatchUp() && !isLagOverdue(node, startMillis)));
     // Older keys may be pending on no particular node.
     boolean awaitsAnyNode =
         !reads.isFinished()
@@ -607,6 +609,10 @@ public final class ClusterSweep {
     }
   }
 
+  private boolean isLagOverdue(SweptNode node, long passStartMillis) {
+    return passStartMillis >= node.computeLagDeadlineMillis(recoveryDeadlineMillis);
+  }
+
   /** Judges every node, because one that is no longer read may have served an earlier read. */
   private void recordLag(SweptNode node, boolean isOverdue) {
     List<Long> keys = lists.listLaggingKeys(node.index);
@@ -672,11 +678,11 @@ public final class ClusterSweep {
           int lostCount = 0;
           for (int index = 0; index < count; index++) {
             long key = keys.get(index);
-            listing.addConfirmedKey(key, lists.getExpectedLength(key));
             if (lists.recordConfirmation(key, result.listLengths().get(index))) {
               lostKey = key;
               lostCount++;
             }
+            listing.addConfirmedKey(key, lists.getExpectedLength(key));
           }
           settledMillis = context.getClockMillis() + timeouts.settle().toMillis();
           settledMissingCount = 0;
@@ -686,9 +692,7 @@ public final class ClusterSweep {
           if (lostCount > 0) {
             // With or without a proof the run cannot pass, whatever further keys show.
             revealedKey = null;
-            finishWithStatus(
-                listing.isOnLastPage() ? Status.PASSED : Status.NOT_CHECKED,
-                "lacks the same appends as the other nodes");
+            finishAfterLoss();
           } else if (!origin.isOnlyProcess() && restartCount++ < MAX_RESTART_COUNT) {
             // The other process's appends may make up for lost ones. A new listing expects them.
             restartSweep();
@@ -707,6 +711,18 @@ public final class ClusterSweep {
         });
   }
 
+  private void finishAfterLoss() {
+    Status status = listing.isOnLastPage() ? Status.PASSED : Status.NOT_CHECKED;
+    for (SweptNode node : listActiveNodes()) {
+      if (lists.isBehindOtherNode(node.index)) {
+        node.setStatus(Status.NOT_CHECKED, "was last read with fewer appends than another node");
+      } else {
+        node.setStatus(status, "lacks the same appends as the other nodes");
+      }
+    }
+    finishJudgedSweep();
+  }
+
   private void enterState(State next) {
     state = next;
     stateStartMillis = context.getClockMillis();
@@ -722,6 +738,10 @@ public final class ClusterSweep {
 
   private void finishWithStatus(Status status, String detail) {
     listActiveNodes().forEach(node -> node.setStatus(status, detail));
+    finishJudgedSweep();
+  }
+
+  private void finishJudgedSweep() {
     finishSweep(hasAwaitedNode() ? null : name + NO_NODE_ANSWERS);
   }
 

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.sweep;
 import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys.Page;
 import io.isoproof.workload.TaskResult;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -31,7 +32,7 @@ final class IncompleteLists {
   /** Starts with the reads that the history has for the keys of {@code page}. */
   IncompleteLists(Page page, List<SweptNode> nodes) {
     keys = page.keys();
-    expectedLengths = page.expectedLengths();
+    expectedLengths = new ArrayList<>(page.expectedLengths());
     longestLengths = new int[keys.size()];
     lengthsByNode = new int[nodes.size()][keys.size()];
     List<Integer> unreadLengths = Collections.nCopies(keys.size(), KeyPage.UNREAD);
@@ -77,10 +78,17 @@ final class IncompleteLists {
     return length >= expectedLength && !isShorter(nodeIndex, index, expectedLength);
   }
 
-  /** Returns whether {@code length}, which includes the confirming append, shows a loss. */
+  /**
+   * Returns whether {@code length}, which includes the confirming append, shows a loss. Every node
+   * must show the other appends of that list, which may have indeterminate ones that no read had
+   * returned.
+   */
   boolean recordConfirmation(long key, int length) {
-    longestLengths[Collections.binarySearch(keys, key)] = getExpectedLength(key);
-    return length <= getExpectedLength(key);
+    int index = Collections.binarySearch(keys, key);
+    int expectedLength = expectedLengths.get(index);
+    longestLengths[index] = Math.max(expectedLength, length - 1);
+    expectedLengths.set(index, longestLengths[index]);
+    return length <= expectedLength;
   }
 
   int getExpectedLength(long key) {

@@ -166,7 +166,8 @@ final class SweptNode {
   }
 
   /**
-   * Accounts for the time since the last call. Call it periodically while a read is unanswered.
+   * Accounts for the time since the last call. Call it periodically while a read is unanswered or
+   * incomplete.
    *
    * @param mayLackQuorum whether the absence of other nodes may be why this one does not answer
    */

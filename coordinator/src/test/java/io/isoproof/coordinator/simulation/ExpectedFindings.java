@@ -347,6 +347,7 @@ record ExpectedFindings(RunTruth truth) {
         || healsLate
         || isCutShort
         || endsBeforeLastPage(database)
+        || (hasConfirmedLoss(database) && database.reads.isBehindOtherNode(node.index()))
         || (truth.isImpaired(node) && mayBeUnobserved(node))
         || (node.isDefective()
             && (database.cutOffMachine != null || isDiverged(node))

@@ -269,6 +269,31 @@ class RunSimulationTest {
   }
 
   @Test
+  void timelineAfterTheWorkloadOmitsTheTimeWithoutACoordinator() {
+    assertNoVariedViolation(3_637_785);
+  }
+
+  @Test
+  void timelineBeginsBeforeASuccessorStartsTheFirstWorker() {
+    assertNoVariedViolation(3_656_480);
+  }
+
+  @Test
+  void sweepAwaitsARebootedNodeWhoseAgentCannotReachTheStandby() {
+    assertNoVariedViolation(3_641_170);
+  }
+
+  @Test
+  void appendThatNoNodeReturnedBeforeTheSweepFailedIsNoLag() {
+    assertNoVariedViolation(3_835_378);
+  }
+
+  @Test
+  void sweepAwaitsAnUnreadableNodeThatNoAgentHasReported() {
+    assertNoVariedViolation(3_663_933);
+  }
+
+  @Test
   void rebootThatEndsAHangLeavesUnreadableKeysAFailure() {
     assertNoVariedViolation(3_511_707);
   }

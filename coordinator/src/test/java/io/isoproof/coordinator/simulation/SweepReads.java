@@ -113,6 +113,18 @@ final class SweepReads {
                     .anyMatch(value -> !ignoresUnreadAppends || isRead(read.getKey(), value)));
   }
 
+  /** Returns whether the node's last read of some key was shorter than another node's. */
+  boolean isBehindOtherNode(int nodeIndex) {
+    return lastListsByNode.get(nodeIndex).entrySet().stream()
+        .anyMatch(
+            read ->
+                lastListsByNode.stream()
+                    .anyMatch(
+                        lists ->
+                            lists.getOrDefault(read.getKey(), List.of()).size()
+                                > read.getValue().size()));
+  }
+
   private boolean isRead(long key, long value) {
     return lastListsByNode.stream()
         .anyMatch(lists -> lists.getOrDefault(key, List.of()).contains(value));
