@@ -1,12 +1,12 @@
 package io.isoproof.databases.external;
 
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.async.ByteArrayFeeder;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.support.LineSplitter;
@@ -16,8 +16,8 @@ import java.io.StringWriter;
 import java.util.function.Consumer;
 
 /**
- * Shortens one JSON line that is overlong or exceeds a default limit of the parser, as it arrives, so that a huge corrupt value remains evidence
- * against the database. Owned by one thread.
+ * Shortens one JSON line that is overlong or exceeds a default limit of the parser, as it arrives,
+ * so that a huge corrupt value remains evidence against the database. Owned by one thread.
  */
 final class ReplyAbbreviator extends OutputStream {
   static final int MAX_ELEMENT_COUNT = MicroOperation.Read.MAX_ELEMENT_COUNT;
@@ -33,7 +33,8 @@ final class ReplyAbbreviator extends OutputStream {
           .build();
 
   /** Not shared, because it retains every field name. */
-  private final JsonFactory factory = JsonFactory.builder().streamReadConstraints(CONSTRAINTS).build();
+  private final JsonFactory factory =
+      JsonFactory.builder().streamReadConstraints(CONSTRAINTS).build();
 
   private final StringWriter text = new StringWriter();
   private final JsonParser parser = factory.createNonBlockingByteArrayParser();
@@ -79,7 +80,8 @@ final class ReplyAbbreviator extends OutputStream {
 
   private void copyToken() throws IOException {
     JsonToken token = parser.currentToken();
-    if (parser.getParsingContext().getNestingDepth() > MAX_DEPTH + (token.isStructStart() ? 1 : 0)) {
+    if (parser.getParsingContext().getNestingDepth()
+        > MAX_DEPTH + (token.isStructStart() ? 1 : 0)) {
       return;
     }
     for (JsonStreamContext context = parser.getParsingContext();
