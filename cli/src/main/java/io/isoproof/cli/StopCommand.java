@@ -29,7 +29,7 @@ final class StopCommand implements Callable<Integer> {
 
   private int stopRun() throws IOException, InterruptedException {
     if (run.queryCoordinator(new StatusRequest.StopRun()).isEmpty()) {
-      RunFiles files = RunFiles.openRun(run.directory).requireWholeRun();
+      RunFiles files = RunFiles.openStartedRun(run.directory).requireWholeRun();
       boolean isForwarded = forwardStop(files);
       files.requestStop(); // A standby relays this stop, or applies it after its takeover.
       if (!isForwarded && !files.isActive()) {

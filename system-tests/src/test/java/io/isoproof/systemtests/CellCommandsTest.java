@@ -56,6 +56,26 @@ class CellCommandsTest {
   }
 
   @Test
+  void stopSkipsALaterRunThatWasRefused() throws Exception {
+    Path parent = Files.createDirectory(directory.resolve("runs"));
+    RunFiles started = new RunFiles(Files.move(createRun("valid", "valid"), parent.resolve("1")));
+    RunManifest manifest = started.readManifest();
+    new RunFiles(Files.createDirectory(parent.resolve("2")))
+        .writeManifest(
+            new RunManifest(
+                manifest.runId() + "-later",
+                manifest.configuration(),
+                manifest.localSettings(),
+                /* listenAddress= */ null,
+                /* placement= */ null,
+                /* standby= */ false));
+
+    runCommand(0, "stop");
+
+    assertThat(started.isStopRequested()).isTrue();
+  }
+
+  @Test
   void proofsAndExportsBelongToACell() throws Exception {
     Path run = createRun("valid", "stale-cluster");
 

@@ -17,6 +17,7 @@ public final class ActivityTracker {
   private static final double RECORD_SPAN_FRACTION = 0.05;
 
   private final List<Period> periods = new ArrayList<>();
+  private final CommitSpans commitSpans;
   private final long originClockMillis;
   private final long startMillis;
   private final long durationMillis;
@@ -29,7 +30,8 @@ public final class ActivityTracker {
   private boolean tracking;
 
   /** Starts tracking at {@code clockMillis}, a reading of {@link WorkerStatus#clockMillis}. */
-  public ActivityTracker(WorkerRequest.Start start, long clockMillis) {
+  public ActivityTracker(WorkerRequest.Start start, long clockMillis, CommitSpans commitSpans) {
+    this.commitSpans = commitSpans;
     tracking = start.durationMillis() < Long.MAX_VALUE;
     durationMillis = start.durationMillis();
     originClockMillis = start.originClockMillis();
@@ -75,7 +77,9 @@ public final class ActivityTracker {
             && nowMillis - lastRecordMillis < (nowMillis - startMillis) * RECORD_SPAN_FRACTION)) {
       return Optional.empty();
     }
-    WorkerActivity activity = new WorkerActivity(List.copyOf(periods), pendingAppendOkCount);
+    WorkerActivity activity =
+        new WorkerActivity(
+            List.copyOf(periods), pendingAppendOkCount, commitSpans.takeSpans(originClockMillis));
     periods.clear();
     pendingAppendOkCount = 0;
     lastRecordMillis = nowMillis;

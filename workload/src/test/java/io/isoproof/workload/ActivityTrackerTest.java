@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.workload.WorkerActivity.Level;
 import io.isoproof.workload.WorkerActivity.Period;
+import io.isoproof.workload.WorkerActivity.Span;
 import io.isoproof.workload.WorkerStatus.Phase;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,8 @@ class ActivityTrackerTest {
   private static final WorkerRequest.Start START = new WorkerRequest.Start(0, -5_000, 10_000_000);
 
   private final List<WorkerActivity> records = new ArrayList<>();
-  private ActivityTracker tracker = new ActivityTracker(START, 0);
+  private final CommitSpans commitSpans = new CommitSpans();
+  private ActivityTracker tracker = new ActivityTracker(START, 0, commitSpans);
 
   private void addStatus(int second, Phase phase, int okCount, int appendOkCount, boolean stalled) {
     WorkerStatus status =
@@ -62,6 +64,29 @@ class ActivityTrackerTest {
   }
 
   @Test
+  void gapOfASecondEndsACommitSpan() {
+    commitSpans.addCommit(100);
+    commitSpans.addCommit(900);
+    commitSpans.addCommit(899);
+    addStatus(1, Phase.RUNNING, 3, 3, false);
+    commitSpans.addCommit(1_899);
+    commitSpans.addCommit(2_899);
+    addStatus(3, Phase.RUNNING, 5, 5, false);
+
+    assertThat(records)
+        .map(WorkerActivity::commitSpans)
+        .containsExactly(
+            List.of(new Span(5_100, 5_901)),
+            List.of(new Span(5_100, 6_900), new Span(7_899, 7_900)));
+  }
+
+  @Test
+  void releasedRecordHasNoCommitSpans() {
+    assertThat(WorkerActivity.decodeJson("{\"periods\":[],\"appendOkCount\":3}"))
+        .isEqualTo(new WorkerActivity(List.of(), 3, null));
+  }
+
+  @Test
   void twoHoursTakeFewRecords() {
     for (int second = 1; second <= 7_200; second++) {
       addStatus(second, second < 7_200 ? Phase.RUNNING : Phase.IDLE, second, second, false);
@@ -72,7 +97,7 @@ class ActivityTrackerTest {
 
   @Test
   void delayedStartKeepsTheRunsTimeOrigin() {
-    tracker = new ActivityTracker(START, 20_000);
+    tracker = new ActivityTracker(START, 20_000, commitSpans);
     addStatus(21, Phase.RUNNING, 5, 5, false);
     assertThat(records)
         .flatMap(WorkerActivity::periods)

@@ -6,6 +6,7 @@ import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.workload.ActivityTracker;
+import io.isoproof.workload.CommitSpans;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.TaskResult;
@@ -49,6 +50,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private final SplittableRandom random;
   private final Consumer<Object> output;
   private final List<ActivityRecorded> unrecordedActivities = new ArrayList<>();
+  private final CommitSpans commitSpans = new CommitSpans();
   private ActivityTracker activityTracker;
   private Long markerKey;
   private WorkerRequest task;
@@ -123,7 +125,7 @@ final class SimulatedWorker extends SimulatedProcess {
       stopping = false;
       if (request instanceof WorkerRequest.Start start) {
         markerKey = start.markerKey();
-        activityTracker = new ActivityTracker(start, simulator.getNowMillis());
+        activityTracker = new ActivityTracker(start, simulator.getNowMillis(), commitSpans);
       }
     }
     hasReceivedRequest = true;
@@ -218,6 +220,7 @@ final class SimulatedWorker extends SimulatedProcess {
     recordTransaction(reply, SweepKind.NONE);
     if (reply.outcome() == Outcome.OK) {
       workloadOkCount += run.transactionWeight;
+      commitSpans.addCommit(simulator.getNowMillis());
       run.observer.observePlanCommit(
           this, activityTracker.computeWorkloadMillis(simulator.getNowMillis()));
       readOkCount += operations.stream().anyMatch(MicroOperation.Read.class::isInstance) ? 1 : 0;

@@ -178,8 +178,13 @@ record ClusterWorkload(
 
   /** The commits of one pass do not shorten an outage of another. */
   long computeLongestOutageMillis() {
+    int processCount =
+        configuration
+            .database()
+            .selectClusterPart(configuration.listProcessNames(TargetRole.WORKER), clusterIndex)
+            .size();
     return passTimelines.stream()
-        .mapToLong(WorkloadTimeline::computeLongestOutageMillis)
+        .mapToLong(pass -> pass.computeLongestOutageMillis(processCount))
         .max()
         .orElseThrow();
   }

@@ -46,6 +46,10 @@ public record Coverage(
         duration.computeJudgedMillis()
             - (duration.stoppedByUser() ? WorkloadTimeline.MIN_OBSERVED_MILLIS : 0);
     boolean excusesSkips = RunEvidence.excusesSkips(workload.log());
+    IntervalSet faultTimes =
+        workload.log().hasReleasedRules()
+            ? new IntervalSet()
+            : CoverageWindows.collectFaultTimes(workload);
     long plannedCount = 0;
     SortedMap<String, Long> effectiveCountByKind = new TreeMap<>();
     for (PlannedFault fault : workload.faults()) {
@@ -54,6 +58,7 @@ public record Coverage(
           fault.effective()
               && isUnderLoad(
                   schedule,
+                  faultTimes,
                   workload.selectTimeline(fault.id()),
                   duration.actualMillis(),
                   options.timeoutMillis());
@@ -90,11 +95,15 @@ public record Coverage(
   }
 
   /**
-   * The fault may block every transaction, so those that end just before it or up to {@code
-   * timeoutMillis} after it count too.
+   * The fault, and those that it overlaps in {@code faultTimes}, may block every transaction. So
+   * transactions that end just before them or up to {@code timeoutMillis} after them count too.
    */
   private static boolean isUnderLoad(
-      ScheduledFault fault, WorkloadTimeline timeline, long workloadMillis, long timeoutMillis) {
+      ScheduledFault fault,
+      IntervalSet faultTimes,
+      WorkloadTimeline timeline,
+      long workloadMillis,
+      long timeoutMillis) {
     long observedMillis = WorkloadTimeline.MIN_OBSERVED_MILLIS;
     long startMillis =
         Math.min(
@@ -104,11 +113,13 @@ public record Coverage(
         fault.startMillis()
             + Math.max(
                 observedMillis, fault.durationMillis() - WorkloadTimeline.REPORT_DELAY_MILLIS);
-    return timeline.hasActivity(new Interval(startMillis, endMillis), Level.RUNNING)
+    Interval interval = new Interval(startMillis, endMillis);
+    Interval blocked = faultTimes.extendInterval(interval, fault.startMillis());
+    return timeline.hasActivity(interval, Level.RUNNING)
         && timeline.hasActivity(
             new Interval(
-                Math.min(startMillis - observedMillis, workloadMillis - timeoutMillis),
-                endMillis + timeoutMillis),
+                Math.min(blocked.startMillis() - observedMillis, workloadMillis - timeoutMillis),
+                Math.min(blocked.endMillis(), workloadMillis) + timeoutMillis),
             Level.TRANSACTIONS_ENDED);
   }
 

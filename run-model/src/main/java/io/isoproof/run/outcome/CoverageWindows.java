@@ -76,7 +76,7 @@ final class CoverageWindows {
   /**
    * A fault lasts as planned or until its heal, and until each node that it held is ready again.
    */
-  private static IntervalSet collectFaultTimes(ClusterWorkload workload) {
+  static IntervalSet collectFaultTimes(ClusterWorkload workload) {
     IntervalSet times = new IntervalSet();
     for (ClusterWorkload.PlannedFault fault : workload.faults()) {
       ScheduledFault schedule = fault.schedule();

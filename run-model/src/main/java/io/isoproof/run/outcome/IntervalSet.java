@@ -24,6 +24,26 @@ final class IntervalSet {
     startByEndMillis.put(endMillis, startMillis);
   }
 
+  void addIntervals(List<Interval> intervals) {
+    intervals.forEach(interval -> addInterval(interval.startMillis(), interval.endMillis()));
+  }
+
+  List<Interval> listIntervals() {
+    return startByEndMillis.entrySet().stream()
+        .map(entry -> new Interval(entry.getValue(), entry.getKey()))
+        .toList();
+  }
+
+  /** Returns {@code interval}, extended by the part of this set that contains {@code millis}. */
+  Interval extendInterval(Interval interval, long millis) {
+    Map.Entry<Long, Long> part = startByEndMillis.ceilingEntry(millis);
+    return part == null || part.getValue() > millis
+        ? interval
+        : new Interval(
+            Math.min(interval.startMillis(), part.getValue()),
+            Math.max(interval.endMillis(), part.getKey()));
+  }
+
   long measureOverlapMillis(Interval interval) {
     long overlapMillis = 0;
     for (Map.Entry<Long, Long> entry :

@@ -6,6 +6,7 @@ import io.isoproof.run.log.PlanPass;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.workload.WorkerActivity;
 import io.isoproof.workload.WorkerActivity.Period;
+import io.isoproof.workload.WorkerActivity.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +52,7 @@ final class PassTimelines {
   private static WorkerActivity truncateActivity(
       ActivityRecorded record, Map<Integer, Long> endMillisByStream) {
     long endMillis = endMillisByStream.getOrDefault(record.streamId(), Long.MAX_VALUE);
+    List<Span> spans = record.activity().commitSpans();
     return new WorkerActivity(
         record.activity().periods().stream()
             .filter(period -> period.startMillis() < endMillis)
@@ -62,6 +64,11 @@ final class PassTimelines {
                         period.level(),
                         period.lacksReads()))
             .toList(),
-        /* appendOkCount= */ 0);
+        /* appendOkCount= */ 0,
+        spans == null
+            ? null
+            : spans.stream()
+                .map(span -> new Span(span.startMillis(), Math.min(span.endMillis(), endMillis)))
+                .toList());
   }
 }

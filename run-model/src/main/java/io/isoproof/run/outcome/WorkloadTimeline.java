@@ -28,6 +28,7 @@ final class WorkloadTimeline {
 
   private final IntervalSet timesWithReads = new IntervalSet();
   private final IntervalSet timesWithoutReads = new IntervalSet();
+  private final CommitTimes commitTimes = new CommitTimes();
   private final CommitCounts sampledCounts;
   private final CommitCounts recordedCounts;
   private final long workloadMillis;
@@ -104,7 +105,7 @@ final class WorkloadTimeline {
     return getTimes(level).measureOverlapMillis(interval);
   }
 
-  /** Returns the times at which no append committed, in order. */
+  /** Returns the times without a report that has a committed append, in order. */
   List<Interval> listOutages() {
     return getTimes(Level.APPENDS_COMMITTED).listGaps(workloadMillis);
   }
@@ -115,9 +116,13 @@ final class WorkloadTimeline {
         && timesWithReads.measureOverlapMillis(interval) == 0;
   }
 
-  /** Returns the longest time for which workers ran between two commits of an append. */
-  long computeLongestOutageMillis() {
-    return listOutages().stream()
+  /**
+   * Returns the longest time for which workers ran between two commits of an append.
+   *
+   * @param processCount the cluster's number of worker processes
+   */
+  long computeLongestOutageMillis(int processCount) {
+    return commitTimes.listOutages(listOutages(), processCount, workloadMillis).stream()
         .mapToLong(getTimes(Level.RUNNING)::measureOverlapMillis)
         .max()
         .orElse(0);
@@ -125,15 +130,16 @@ final class WorkloadTimeline {
 
   private void addActivity(WorkerActivity activity) {
     activity.periods().forEach(this::addPeriod);
-    List<Interval> commitTimes =
+    commitTimes.addActivity(activity);
+    List<Interval> commitPeriods =
         activity.periods().stream()
             .filter(period -> period.level() == Level.APPENDS_COMMITTED)
             .map(period -> new Interval(period.startMillis(), period.endMillis()))
             .toList();
     double totalMillis =
-        Math.max(1, (double) commitTimes.stream().mapToLong(Interval::getLengthMillis).sum());
+        Math.max(1, (double) commitPeriods.stream().mapToLong(Interval::getLengthMillis).sum());
     recordedTotal += activity.appendOkCount();
-    for (Interval time : commitTimes) {
+    for (Interval time : commitPeriods) {
       long endMillis =
           time.endMillis() <= reportDeadlineMillis
               ? time.endMillis()

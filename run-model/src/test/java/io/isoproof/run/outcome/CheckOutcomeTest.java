@@ -184,7 +184,8 @@ class CheckOutcomeTest {
         0,
         new WorkerActivity(
             List.of(new WorkerActivity.Period(startMillis, endMillis, level, false)),
-            appendOkCount));
+            appendOkCount,
+            null));
   }
 
   @Test
@@ -703,6 +704,33 @@ class CheckOutcomeTest {
     verifyOutcome(run, 4, "max-outage failed");
     run.workersRun = run.appendsCommit;
     verifyPass(run);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4400ms, 0", "1, 4399ms, 4", "2, 3s, 0", "2, 2999ms, 4"})
+  void outageIsExactIfEveryProcessHasRecordedItsCommits(
+      int processCount, String limit, int exitCode) {
+    LoggedRun run =
+        new LoggedRun(
+            "faults=none", "workload.processes=" + processCount, "health.max-outage=" + limit);
+    run.appendsCommit = second -> second <= 20 || second >= 24;
+    run.listCommitSpans =
+        _ -> List.of(new WorkerActivity.Span(0, 20_200), new WorkerActivity.Span(24_600, 60_000));
+
+    assertThat(decideOutcome(run, Verdict.VALID).kind().getExitCode()).isEqualTo(exitCode);
+  }
+
+  @Test
+  void faultDuringTheOutageOfAnotherCounts() {
+    LoggedRun run =
+        new LoggedRun(
+            "workload.timeout=2s",
+            "faults.schedule=[{at: 3s, duration: 20s, kind: pause}, {at: 10s, duration: 2s, kind: crash}]");
+    run.transactionsEnd = second -> second < 3 || second >= 23;
+    verifyPass(run);
+
+    run.takesEffect = fault -> fault.startMillis() == 10_000;
+    verifyOutcome(run, 2, "Only 0 of 2 planned");
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.isoproof.workload.WorkerActivity;
 import io.isoproof.workload.WorkerActivity.Level;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
@@ -36,6 +37,7 @@ final class LoggedRun {
   IntPredicate coordinatorRuns = _ -> true;
   IntPredicate agentsReport = _ -> true;
   IntPredicate activityIsRecorded = _ -> true;
+  IntFunction<List<WorkerActivity.Span>> listCommitSpans = _ -> null;
 
   Predicate<ScheduledFault> takesEffect = _ -> true;
   Predicate<ScheduledFault> isSkipped = _ -> false;
@@ -134,7 +136,8 @@ final class LoggedRun {
                 (second + 1) * 1000L,
                 appendOkCount > 0 ? Level.APPENDS_COMMITTED : level,
                 !readsCommit.test(second))),
-        appendOkCount);
+        appendOkCount,
+        listCommitSpans.apply(second));
   }
 
   private MetricsSample createSample(int second, long recordedTotal) {

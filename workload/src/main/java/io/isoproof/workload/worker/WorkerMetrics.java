@@ -2,6 +2,7 @@ package io.isoproof.workload.worker;
 
 import io.isoproof.api.MicroOperation;
 import io.isoproof.history.Outcome;
+import io.isoproof.workload.CommitSpans;
 import io.isoproof.workload.Histograms;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +18,7 @@ final class WorkerMetrics {
 
   private final AtomicLongArray outcomeCounts = new AtomicLongArray(Outcome.values().length);
   private final AtomicLong appendOkCount = new AtomicLong();
+  private final CommitSpans commitSpans = new CommitSpans();
   private final AtomicLong readOkCount = new AtomicLong();
   private final AtomicLong sweptKeyCount = new AtomicLong();
 
@@ -33,11 +35,16 @@ final class WorkerMetrics {
 
   void countWorkloadCommit(Invocation invocation) {
     if (invocation.hasOperation(MicroOperation.Append.class)) {
+      commitSpans.addCommit(WorkerProcess.readClockMillis());
       appendOkCount.incrementAndGet();
     }
     if (invocation.hasOperation(MicroOperation.Read.class)) {
       readOkCount.incrementAndGet();
     }
+  }
+
+  CommitSpans getCommitSpans() {
+    return commitSpans;
   }
 
   long getReadOkCount() {

@@ -191,10 +191,11 @@ public final class WorkerProcess implements AutoCloseable {
   }
 
   private synchronized void startTracking(WorkerRequest.Start start) {
-    activityTracker = new ActivityTracker(start, readClockMillis());
+    activityTracker =
+        new ActivityTracker(start, readClockMillis(), context.metrics.getCommitSpans());
   }
 
-  private static long readClockMillis() {
+  static long readClockMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 

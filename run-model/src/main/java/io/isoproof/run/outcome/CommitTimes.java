@@ -1,0 +1,52 @@
+package io.isoproof.run.outcome;
+
+import io.isoproof.workload.WorkerActivity;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The times at which a cluster's appends committed. They are exact where each of its worker
+ * processes has recorded its commit spans. Elsewhere, a whole report counts if it has a commit.
+ */
+final class CommitTimes {
+  private final IntervalSet spans = new IntervalSet();
+
+  /** By how much the number of processes with recorded spans changes at each time. */
+  private final NavigableMap<Long, Integer> countChangeByMillis = new TreeMap<>();
+
+  void addActivity(WorkerActivity activity) {
+    if (activity.commitSpans() == null) {
+      return;
+    }
+    activity.commitSpans().forEach(span -> spans.addInterval(span.startMillis(), span.endMillis()));
+    for (WorkerActivity.Period period : activity.periods()) {
+      countChangeByMillis.merge(period.startMillis(), 1, Integer::sum);
+      countChangeByMillis.merge(period.endMillis(), -1, Integer::sum);
+    }
+  }
+
+  /**
+   * Returns the times up to {@code endMillis} at which no append committed, in order.
+   *
+   * @param reportedOutages the times without a report that has a commit
+   * @param processCount the cluster's number of worker processes
+   */
+  List<Interval> listOutages(List<Interval> reportedOutages, int processCount, long endMillis) {
+    IntervalSet possibleOutages = new IntervalSet();
+    possibleOutages.addIntervals(reportedOutages);
+    int recordedCount = 0;
+    long previousMillis = 0;
+    for (var change : countChangeByMillis.entrySet()) {
+      if (recordedCount >= processCount) {
+        possibleOutages.addInterval(previousMillis, change.getKey());
+      }
+      recordedCount += change.getValue();
+      previousMillis = change.getKey();
+    }
+    IntervalSet commits = new IntervalSet();
+    commits.addIntervals(spans.listIntervals());
+    commits.addIntervals(possibleOutages.listGaps(endMillis));
+    return commits.listGaps(endMillis);
+  }
+}
