@@ -21,11 +21,16 @@ final class EarlierLines {
 
   private static final int MAX_DIGEST_COUNT = 20_000;
 
+  /** The dates of ISO 8601, Redis, syslog and glog, whose first letter is the level. */
+  private static final String DATE =
+      "\\d{4}[-/]\\d\\d[-/]\\d\\d|\\d+:[A-Z] \\d\\d [A-Z][a-z]{2} \\d{4}"
+          + "|[A-Z][a-z]{2} [ \\d]\\d|[IWEF]\\d{4,8}";
+
   /** A date and a time, optionally in brackets or as the first field of a structured line. */
   private static final Pattern TIMESTAMP =
       Pattern.compile(
           "\\W{0,3}(?:(?:t|ts|time|timestamp)\\W{1,5}(?:date\\W{1,4})?)?"
-              + "\\d{4}[-/]\\d\\d[-/]\\d\\d[T ]+\\d\\d?:\\d\\d:\\d\\d");
+              + ("(?:" + DATE + ")[T ]+\\d\\d?:\\d\\d:\\d\\d"));
 
   private final Set<UUID> digests = new HashSet<>();
 

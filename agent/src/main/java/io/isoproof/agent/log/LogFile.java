@@ -230,8 +230,10 @@ final class LogFile implements Closeable {
       int start = 0;
       boolean startsLine = offset == 0;
       for (int index = 0; index < length; index++) {
-        // A writer without O_APPEND leaves NUL bytes in place of what was truncated.
-        if (buffer[index] == '\n' || buffer[index] == '\r' || buffer[index] == 0) {
+        // A writer without O_APPEND leaves NUL bytes before its line after a truncation.
+        if (buffer[index] == '\n'
+            || buffer[index] == '\r'
+            || (buffer[index] == 0 && index == start)) {
           passSegment(consumer, buffer, bufferOffset, start, index, startsLine, End.LINE);
           lineCount += buffer[index] == '\n' && bufferOffset + index >= offset ? 1 : 0;
           start = index + 1;

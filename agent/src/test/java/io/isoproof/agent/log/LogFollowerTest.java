@@ -273,9 +273,16 @@ class LogFollowerTest implements LogSource {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"%s.123 UTC [7] PANIC: lost", "[%s] PANIC", "{\"ts\":\"%s\",\"msg\":\"PANIC\"}"})
+      strings = {
+        "2027-01-08 %s.123 UTC [7] PANIC: lost",
+        "[2027-01-08 %s] PANIC",
+        "{\"ts\":\"2027-01-08T%s\",\"msg\":\"PANIC\"}",
+        "7:M 08 Jan 2027 %s.123 # PANIC",
+        "Jan  8 %s host db[7]: PANIC",
+        "F0108 %s.123456 7 db.cc:1] PANIC"
+      })
   void trimmedLogMatchesOnlyALineWithANewTimestamp(String format) throws IOException {
-    String earlierLine = format.formatted("2027-01-08 02:00:00") + "\n";
+    String earlierLine = format.formatted("02:00:00") + "\n";
     appendText(LOG, "started\n" + earlierLine);
     startRun();
     appendText("trimmed", earlierLine);
@@ -290,7 +297,7 @@ class LogFollowerTest implements LogSource {
     Files.writeString(directory.resolve(LOG), earlierLine);
     assertThat(readStatus().matches()).isEmpty();
 
-    appendText(LOG, format.formatted("2027-01-08 02:00:01") + "\n");
+    appendText(LOG, format.formatted("02:00:01") + "\n");
     verifyMatch("02:00:01");
   }
 
@@ -400,6 +407,17 @@ class LogFollowerTest implements LogSource {
   void logFileThatNeverExistsIsAProblem() throws IOException {
     startRun();
     assertThat(readStatus().problem()).contains("none of its log files exists", LOG);
+  }
+
+  @Test
+  void nulByteInALineDoesNotEndIt() throws IOException {
+    patterns = List.of("ERROR.*corrupt", "^PANIC");
+    startRun();
+    appendText(LOG, "read key a\0PANIC\n");
+    verifyPass(1);
+
+    appendText(LOG, "ERROR: the page of key a\0\0b is corrupt\n");
+    verifyMatch("is corrupt");
   }
 
   @Test
