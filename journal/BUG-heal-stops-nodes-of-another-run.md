@@ -13,6 +13,4 @@
 | An exit watcher with the run's path in its arguments counted as a node in no record | Its working directory must also be a node directory of the run |
 | Any listener on the port of a node that was down counted as a service in no record | Removed |
 
-**Cost.** A service that a service manager restarted while no record could be written outlives its run, if the agent also dies.
-
 **Tests.** `AgentRecoveryTest.cleanupOfARenamedRunStopsOnlyItsOwnService`, `cleanupStopsNoNodeOfTheRunThatHadItsPath` and `cleanupRunsNoStopCommandForAnotherListenerOnTheNodesPort`.

@@ -14,4 +14,4 @@
 
 **A service in no record.** A service has no exit watcher. Its marker is now derived from the last stored record, so a restarted agent finds and kills its processes without any write having succeeded. The cost is one scan of all processes for each service when an agent restarts. Test: `AgentRecoveryTest.serviceThatIsInNoRecordDoesNotOutliveTheRun`.
 
-**Still open.** A service manager's processes have no marker. If the run goes on, the next start adopts such a service; otherwise it outlives the run. Running the stop command whenever the node's port was in use [stopped other runs' services](BUG-heal-stops-nodes-of-another-run.md), and was removed. `cleanupStopsAManagedServiceThatIsInNoRecord` is expected to fail.
+**A managed service in no record.** A service manager's processes inherit no marker, and running the stop command whenever the node's port was in use [stopped other runs' services](BUG-heal-stops-nodes-of-another-run.md). The agent now sets the marker's `RLIMIT_LOCKS` on the service once it knows its process ID, which needs no disk. That needs an agent that runs as root or with the service's user and group, and survives the start command. Test: `AgentRecoveryTest.cleanupStopsAManagedServiceThatIsInNoRecord`.

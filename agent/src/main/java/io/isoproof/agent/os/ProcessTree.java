@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A process with all its descendants. The boot ID and the start time tell it from a later process
@@ -33,6 +35,7 @@ public record ProcessTree(
   public static final String MARKER_VARIABLE = "ISOPROOF_PROCESS";
   public static final String CURRENT_BOOT_ID = readBootId();
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProcessTree.class);
   private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(20);
 
   private static final boolean CAN_SET_LOCK_LIMIT =
@@ -55,6 +58,7 @@ public record ProcessTree(
             : List.of());
   }
 
+  /** The result has 19 digits, because the variant of the UUID sets its highest bit. */
   private static long computeLockLimit(String marker) {
     return UUID.nameUUIDFromBytes(marker.getBytes(UTF_8)).getLeastSignificantBits() >>> 1;
   }
@@ -82,16 +86,45 @@ public record ProcessTree(
     return !trees.isEmpty();
   }
 
-  /** Returns the tree of {@code servicePid}, with the daemons that this tree has started. */
+  /**
+   * Returns the tree of {@code servicePid}, with the daemons that this tree has started, and gives
+   * the service the marker.
+   */
   public ProcessTree identifyService(long servicePid) throws IOException {
     long serviceTicks = identify(servicePid, marker).startTicks;
+    long serviceManagerPid = findManagerPid(servicePid);
+    markProcess(servicePid);
     return new ProcessTree(
         servicePid,
         serviceTicks,
         CURRENT_BOOT_ID,
         marker,
         Math.max(0, serviceTicks - startTicks),
-        findManagerPid(servicePid));
+        serviceManagerPid);
+  }
+
+  /**
+   * A service manager's child inherits no marker, or that of the node that launched the manager.
+   */
+  private void markProcess(long targetPid) {
+    ProcessEntry target = ProcessEntry.find(targetPid).orElse(null);
+    if (target == null || hasMarker(target)) {
+      return;
+    }
+    try {
+      // Without CAP_SYS_RESOURCE, prlimit needs the user and the group of its target.
+      Commands.runCommand(
+          List.of(
+              "setpriv",
+              "--reuid=" + target.readUserId().orElse(0L),
+              "--regid=" + target.readGroupId().orElse(0L),
+              "--keep-groups",
+              "prlimit",
+              "--pid=" + targetPid,
+              "--locks=" + computeLockLimit(marker) + ":"));
+    } catch (IOException e) {
+      LOGGER.warn("Cannot mark process {}: {}", targetPid, e.getMessage());
+    }
   }
 
   /**
@@ -148,7 +181,15 @@ public record ProcessTree(
         entry ->
             entry.pid() != managerPid
                 && !knownParents.contains(entry.parentPid())
-                && hasMarker(entry));
+                && hasMarker(entry)
+                && (managerPid == 0 || !hasLockLimitOfAnotherMarker(entry)));
+  }
+
+  /** Another node's service keeps the environment of a shared manager, but not its limit. */
+  private boolean hasLockLimitOfAnotherMarker(ProcessEntry entry) {
+    String softLimit = entry.readFileLockLimits().split(" ", -1)[0];
+    return softLimit.matches("[0-9]{19}")
+        && Long.parseUnsignedLong(softLimit) != computeLockLimit(marker);
   }
 
   /** Returns this tree's processes in {@code table}, except daemons, which are slower to find. */

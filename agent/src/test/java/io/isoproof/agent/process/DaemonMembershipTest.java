@@ -83,7 +83,7 @@ class DaemonMembershipTest {
 
   @Test
   @ExpectedToFail(
-      value = "the daemons of all the manager's services have the same marker, and no parent",
+      value = "a daemon that starts before its service is known has the manager's marker",
       withExceptions = AssertionError.class)
   void killExcludesADaemonOfAnotherServiceOfTheManager() throws IOException {
     Files.writeString(
@@ -101,6 +101,35 @@ class DaemonMembershipTest {
       assertThat(otherDaemon.isAlive()).isTrue();
     } finally {
       ProcessTree.killProcesses(List.of(otherDaemon));
+    }
+  }
+
+  @Test
+  void laterDaemonOfAnotherServiceOfTheManagerBelongsToThatService() throws IOException {
+    Files.writeString(
+        directory.resolve("other.sh"),
+        "echo $$ > other.pid; until test -e identified; do sleep 0.01; done; %sexec sleep 600"
+            .formatted(DAEMON_SCRIPT.formatted("env")));
+    Files.writeString(
+        directory.resolve("manager.sh"),
+        """
+        setsid sh other.sh &
+        setsid sh -c 'echo $$ > pid; exec sleep 600' &
+        wait
+        """);
+    ProcessTree service = startService("setsid --fork sh manager.sh");
+    ProcessTree otherService =
+        startService("until test -s other.pid; do sleep 0.01; done; cp other.pid pid");
+    try {
+      Files.createFile(directory.resolve("identified"));
+      Polling.waitUntil(Duration.ofSeconds(60), () -> Files.exists(directory.resolve("started")));
+      ProcessEntry otherDaemon = findProcess("daemon.pid");
+      service.kill();
+
+      assertThat(otherDaemon.isAlive()).isTrue();
+      verifyKillReachesDaemon(otherService);
+    } finally {
+      otherService.kill();
     }
   }
 

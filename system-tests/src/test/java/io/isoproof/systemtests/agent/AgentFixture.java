@@ -133,7 +133,11 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
   }
 
   void startAgent() throws Exception {
-    agent = createCommand("agent").redirectOutput(Redirect.INHERIT).start();
+    startAgent(Redirect.INHERIT);
+  }
+
+  void startAgent(Redirect output) throws Exception {
+    agent = createCommand("agent").redirectOutput(output).start();
     connection = registrations.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     assertThat(connection).as("the agent's connection").isNotNull();
   }

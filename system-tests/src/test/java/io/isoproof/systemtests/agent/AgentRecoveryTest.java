@@ -19,6 +19,7 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.systemtests.ExtendedTest;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,12 +27,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ExtendWith(EnvironmentExtension.class)
 class AgentRecoveryTest {
@@ -291,17 +290,9 @@ class AgentRecoveryTest {
   }
 
   @ExtendedTest
-  @Test
-  @ExpectedToFail(
-      value = "Nothing shows which run a service manager's process belongs to",
-      withExceptions = AssertionError.class)
-  void cleanupStopsAManagedServiceThatIsInNoRecord(@TempDir Path directory) throws Exception {
-    // ExpectedToFail does not apply to a parameterized test.
-    EnvironmentExtension.runMethod(
-        getClass(), "verifyUnrecordedManagedServiceIsStopped", Environment.FLEET, directory);
-  }
-
-  void verifyUnrecordedManagedServiceIsStopped(Environment environment, Path directory)
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void cleanupStopsAManagedServiceThatIsInNoRecord(Environment environment, @TempDir Path directory)
       throws Exception {
     try (var agent = new AgentFixture(environment, directory, Map.of())) {
       List<ProcessEntry> tree = restartWithoutRecord(agent, "managed-service");
@@ -456,7 +447,8 @@ class AgentRecoveryTest {
       agent.startRun(RUN_ID, 1, Map.of("password", "0nly-me"));
       var publicRun = agent.call(new AgentRequest.Describe()).activeRun();
       agent.killAgent();
-      agent.startAgent();
+      Path agentLog = directory.resolve("agent-output");
+      agent.startAgent(Redirect.to(agentLog.toFile()));
       agent.resumeRun(publicRun.withOptions(Map.of("password", "rotated")));
 
       ProcessTree.killProcesses(agent.listTree("n1"));
@@ -465,8 +457,9 @@ class AgentRecoveryTest {
           "the exit is journaled",
           () -> agent.getProcess("n1").state() == ProcessStatus.State.EXITED);
       assertThat(agent.getProcess("n1").events().toString())
-          .contains("exited")
+          .contains("exited", "n1.log ends with")
           .doesNotContain("0nly-me");
+      assertThat(agentLog).content().contains("n1 exited").doesNotContain("n1.log ends with");
     }
   }
 
