@@ -34,6 +34,10 @@ The losers of 1 to 6 are expected failures in `CleanStopTest`.
 | Option | Reason |
 |---|---|
 | Signal the wrapper first | `trap 'kill -9 $!' EXIT` would crash the server, and a wrapper that exits first loses the code before Linux 6.15 |
+| Signal the wrapper first, while the server is suspended | That would decide cases 1 to 3, but SIGKILL from a trap cannot be held back, and nothing shows in advance which trap sends it |
+| Resume a late server unless the trap has sent it the stop signal again | That passes case 4, and also every slow server under `trap cleanup TERM`, which is the more ordinary wrapper |
+| Attach to the server with `ptrace`, which gives its code on any kernel and keeps its zombie for the trap's `kill` | That would decide cases 2, 5 and 6, but a correct program that is built with AddressSanitizer exits with 1 under a tracer (measured), a traced server waits for a paused agent, and a server can have only one tracer |
+| Read exit codes from the kernel's process connector | It exists only in the initial network namespace, and a local run has its own |
 | Never signal the wrapper of a running server | It fails the servers of case 3 |
 | Make the exit watcher a subreaper | A shell cannot call `prctl`, and the watcher must outlive the agent |
 | Report `not-checked` for a wrapped server whose code the kernel does not keep | [Correct setups exit with 2 in every run](BUG-old-kernel-wrapped-stop-is-unknown.md) |

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -43,8 +44,6 @@ record CleanStop(
   /** How long a process that outlives the server and the root may take to exit without a signal. */
   private static final Duration REMAINING_EXIT_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final Duration SERVER_SCAN_INTERVAL = Duration.ofMillis(50);
-
   /** The codes of a shell whose {@code kill} or {@code wait} finds that its server is gone. */
   private static final Set<Integer> MISSING_SERVER_CODES = Set.of(1, 127);
 
@@ -59,41 +58,71 @@ record CleanStop(
       Role role, Duration timeout, Runnable onExitRequested, ExitCodeReader reader)
       throws IOException {
     ProcessTree tree = incarnation.tree();
-    ExitWatcher watcher = incarnation.exitWatcher();
     if (tree.findMembers().isEmpty()) {
-      return judgeCodes(NodeProcesses.NONE, WrapperState.UNSIGNALLED, true, reader);
+      return judgeCodes(NodeProcesses.NONE, WrapperState.UNSIGNALLED, List.of(), true, reader);
     }
     tree.resume();
     NodeProcesses processes =
         NodeProcesses.classifyMembers(tree.pid(), serverFinder.get(), tree.findMembers());
+    watchProcesses(processes, reader);
+    var signals = new StopSignals(incarnation, processes, serverFinder, reader, timeout);
+    boolean serversExited;
+    if (child != null && role == Role.WORKER) {
+      child.closeInput();
+      onExitRequested.run();
+      serversExited = true;
+    } else if (stopCommand.isEmpty()) {
+      onExitRequested.run();
+      serversExited = signals.sendSignals();
+    } else {
+      onExitRequested.run();
+      runStopCommand(timeout);
+      serversExited = ProcessEntry.awaitExits(processes.servers(), signals.getDeadlineNanos());
+    }
+    return finishStop(
+        processes, signals, serversExited && awaitOtherExits(role, processes, signals), reader);
+  }
+
+  /** See {@link ProcessControl#continueStop}. */
+  Optional<StopResult> continueStop(Duration timeout) throws IOException {
+    ExitWatcher watcher = incarnation.exitWatcher();
+    if (watcher == null || incarnation.tree().predatesBoot()) {
+      return Optional.empty();
+    }
+    StopProgress progress = StopProgress.readProgress(incarnation, watcher);
+    NodeProcesses processes =
+        NodeProcesses.classifyMembers(
+            incarnation.tree().pid(), progress.servers(), progress.members());
+    try (ExitCodeReader reader = new ExitCodeReader()) {
+      watchProcesses(processes, reader);
+      var signals = new StopSignals(incarnation, processes, serverFinder, reader, timeout);
+      if (processes.wrappedServers().isEmpty() || !signals.restoreProgress(progress)) {
+        return Optional.empty();
+      }
+      boolean exited =
+          signals.sendRemainingSignals() && awaitOtherExits(Role.NODE, processes, signals);
+      return Optional.of(finishStop(processes, signals, exited, reader));
+    }
+  }
+
+  private void watchProcesses(NodeProcesses processes, ExitCodeReader reader) {
+    ExitWatcher watcher = incarnation.exitWatcher();
     if (watcher != null) {
       reader.watchProcesses(watcher.process().isRootAlive() ? List.of() : processes.root());
       reader.watchProcesses(processes.wrappedServers());
       reader.watchProcesses(processes.siblings());
     }
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    WrapperState wrapperState = WrapperState.UNSIGNALLED;
-    if (child != null && role == Role.WORKER) {
-      child.closeInput();
-      onExitRequested.run();
-    } else if (stopCommand.isEmpty()) {
-      onExitRequested.run();
-      var signals = new StopSignals(incarnation, processes, reader, timeout);
-      wrapperState = signals.sendSignals();
-      deadlineNanos = signals.getDeadlineNanos();
-    } else {
-      onExitRequested.run();
-      runStopCommand(timeout);
-    }
-    boolean exited =
-        wrapperState != WrapperState.SERVER_TIMED_OUT
-            && ProcessEntry.awaitExits(processes.servers(), deadlineNanos)
-            && awaitOtherExits(role, processes, timeout, deadlineNanos);
-    boolean rootExited = !tree.isRootAlive();
-    tree.kill();
+  }
+
+  private StopResult finishStop(
+      NodeProcesses processes, StopSignals signals, boolean exited, ExitCodeReader reader)
+      throws IOException {
+    boolean rootExited = !incarnation.tree().isRootAlive();
+    incarnation.tree().kill();
     ProcessTree.killProcesses(processes.members()); // Includes children that left the session.
     return exited
-        ? judgeCodes(processes, wrapperState, rootExited, reader)
+        ? judgeCodes(
+            processes, signals.getWrapperState(), signals.getServerCodes(), rootExited, reader)
         : new StopResult(true, OptionalInt.empty());
   }
 
@@ -102,60 +131,49 @@ record CleanStop(
    * node's data. A wrapper need not exit, because it may wait for a server that is already gone.
    * The signal is SIGTERM, because a shell's background processes ignore SIGINT.
    */
-  private boolean awaitOtherExits(
-      Role role, NodeProcesses processes, Duration timeout, long deadlineNanos) throws IOException {
+  private boolean awaitOtherExits(Role role, NodeProcesses processes, StopSignals signals)
+      throws IOException {
+    long deadlineNanos = signals.getDeadlineNanos();
     List<ProcessEntry> children = List.of();
     if (role == Role.NODE && stopCommand.isEmpty()) {
-      if (!stopNewServers(
-          processes, timeout, deadlineNanos - (deadlineNanos - System.nanoTime()) / 10)) {
+      if (!signals.stopNewServers(
+          processes.root(), deadlineNanos - (deadlineNanos - System.nanoTime()) / 10)) {
         return false;
       }
       if (incarnation.tree().isRootAlive()) {
         // A shell defers its trap during a foreground command, such as tail -f.
         children = processes.members().stream().filter(m -> !processes.root().contains(m)).toList();
         ProcessTree.sendSignal(Signal.TERM, children);
-        if (!stopNewServers(processes, timeout, deadlineNanos)) {
+        signals.extendDeadline();
+        if (!signals.stopNewServers(processes.root(), deadlineNanos)) {
           return false;
         }
       }
     }
     if (!ProcessEntry.awaitExits(processes.root(), deadlineNanos)) {
-      return !processes.servers().isEmpty() && children.stream().noneMatch(ProcessEntry::isAlive);
+      return !processes.servers().isEmpty()
+          && ProcessEntry.awaitExits(children, signals.getDeadlineNanos());
     }
-    if (role != Role.NODE) {
-      return true;
-    }
-    long nowNanos = System.nanoTime();
-    ProcessEntry.awaitExits(
-        listRemainingMembers(processes),
-        nowNanos + Math.min(REMAINING_EXIT_TIMEOUT.toNanos(), (deadlineNanos - nowNanos) / 2));
-    List<ProcessEntry> remaining = listRemainingMembers(processes);
-    ProcessTree.sendSignal(Signal.TERM, remaining);
-    return ProcessEntry.awaitExits(remaining, deadlineNanos);
+    return role != Role.NODE || stopRemainingMembers(processes, signals);
   }
 
-  /**
-   * Signals each new server once it listens, until the root exits or {@code deadlineNanos}. A shell
-   * defers its trap while such a server runs. Returns whether each exited within {@code timeout}.
-   */
-  private boolean stopNewServers(NodeProcesses processes, Duration timeout, long deadlineNanos)
+  /** Returns whether the members that have outlived the root exit in time. */
+  private boolean stopRemainingMembers(NodeProcesses processes, StopSignals signals)
       throws IOException {
-    // Any member of a node that did not listen yet may become its server.
-    List<ProcessEntry> excluded =
-        processes.servers().isEmpty() ? processes.root() : processes.members();
-    do {
-      List<ProcessEntry> servers =
-          NodeProcesses.selectTopmostProcesses(serverFinder.get()).stream()
-              .filter(server -> !NodeProcesses.containsPid(excluded, server.pid()))
-              .toList();
-      ProcessTree.sendSignal(incarnation.stopSignal(), servers);
-      if (!ProcessEntry.awaitExits(servers, System.nanoTime() + timeout.toNanos())) {
-        return false;
-      }
-    } while (System.nanoTime() - deadlineNanos < 0
-        && !ProcessEntry.awaitExits(
-            processes.root(), System.nanoTime() + SERVER_SCAN_INTERVAL.toNanos()));
-    return true;
+    long nowNanos = System.nanoTime();
+    long signalNanos =
+        nowNanos
+            + Math.min(
+                REMAINING_EXIT_TIMEOUT.toNanos(), (signals.getDeadlineNanos() - nowNanos) / 2);
+    if (stopCommand.isEmpty() && !signals.stopNewServers(processes.wrappers(), signalNanos)) {
+      return false;
+    }
+    ProcessEntry.awaitExits(listRemainingMembers(processes), signalNanos);
+    List<ProcessEntry> remaining = listRemainingMembers(processes);
+    ProcessTree.sendSignal(Signal.TERM, remaining);
+    signals.extendDeadline();
+    return signals.awaitNewCommandExits(remaining)
+        && ProcessEntry.awaitExits(remaining, signals.getDeadlineNanos());
   }
 
   private List<ProcessEntry> listRemainingMembers(NodeProcesses processes) {
@@ -170,7 +188,11 @@ record CleanStop(
    * server that was reaped by a process other than the exit watcher.
    */
   private StopResult judgeCodes(
-      NodeProcesses processes, WrapperState wrapperState, boolean rootExited, ExitCodeReader reader)
+      NodeProcesses processes,
+      WrapperState wrapperState,
+      List<Integer> serverCodes,
+      boolean rootExited,
+      ExitCodeReader reader)
       throws IOException {
     ExitWatcher watcher = incarnation.exitWatcher();
     if (watcher == null) {
@@ -180,7 +202,6 @@ record CleanStop(
     if (rootExited && rootCode.isEmpty() && !processes.root().isEmpty()) {
       rootCode = reader.readExitCode(processes.root().getFirst());
     }
-    List<Integer> serverCodes = reader.readExitCodes(processes.wrappedServers());
     Set<Integer> excusedRootCodes = new HashSet<>();
     if (wrapperState == WrapperState.SIGNALLED_AFTER_SERVER_EXIT
         && serverCodes.stream().allMatch(incarnation::isCleanExit)) {

@@ -8,7 +8,6 @@ import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.network.NodeProcess;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
-import io.isoproof.agent.os.ExitCodeReader;
 import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
@@ -316,20 +315,9 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   }
 
   @Override
-  public OptionalInt awaitAbnormalServerCode(Duration timeout) throws IOException {
-    Incarnation incarnation = getIncarnation();
-    List<ProcessEntry> servers = incarnation.servers();
-    if (servers == null || incarnation.service()) {
-      return OptionalInt.empty();
-    }
-    try (ExitCodeReader reader = new ExitCodeReader()) {
-      reader.watchProcesses(servers);
-      ProcessEntry.awaitExits(servers, System.nanoTime() + timeout.toNanos());
-      return reader.readExitCodes(servers).stream()
-          .mapToInt(Integer::intValue)
-          .filter(code -> !incarnation.isCleanExit(code))
-          .findFirst();
-    }
+  public Optional<StopResult> continueStop(Duration timeout) throws IOException {
+    return new CleanStop(name, getIncarnation(), List.of(), null, this::findServers, logFile)
+        .continueStop(timeout);
   }
 
   @Override

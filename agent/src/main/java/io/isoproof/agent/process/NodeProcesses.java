@@ -70,6 +70,26 @@ record NodeProcesses(
             .toList();
   }
 
+  boolean isMember(ProcessEntry process) {
+    return containsPid(members, process.pid());
+  }
+
+  /** Returns those of {@code later} that have no ancestor in {@code earlier}, except wrappers. */
+  List<ProcessEntry> selectNewCommands(List<ProcessEntry> earlier, List<ProcessEntry> later) {
+    return later.stream()
+        .filter(process -> !containsPid(earlier, process.pid()))
+        .filter(
+            process ->
+                selectAncestors(List.of(process), later).stream()
+                    .map(ProcessEntry::pid)
+                    .allMatch(pid -> containsPid(wrappers, pid) || !containsPid(earlier, pid)))
+        .toList();
+  }
+
+  boolean isIdle(ProcessEntry wrapper) {
+    return wrapper.isWaitingForChild() && members.stream().noneMatch(wrapper::isTracerOf);
+  }
+
   boolean hasRelayingParent() {
     return parents.stream()
         .anyMatch(parent -> wrappedServers.stream().anyMatch(parent::capturesOutputOf));

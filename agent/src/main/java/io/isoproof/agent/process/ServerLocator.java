@@ -28,16 +28,19 @@ final class ServerLocator {
       return portOwners;
     }
     List<ProcessEntry> members = tree.findMembers();
-    ListeningSockets sockets = findPortSockets(tree);
+    // A wrapper's processes may outlive the root in a stop.
+    long namespacePid =
+        tree.isRootAlive() || members.isEmpty() ? tree.pid() : members.getFirst().pid();
+    ListeningSockets sockets = findPortSockets(namespacePid);
     portOwners = sockets.selectOwners(members);
     hasOwnedPort |= !portOwners.isEmpty();
     if (!sockets.linkTargets().isEmpty()) {
       return portOwners;
     }
     List<ProcessEntry> tcpServers =
-        ListeningSockets.findTcpSockets(tree.pid(), _ -> true).selectOwners(members);
+        ListeningSockets.findTcpSockets(namespacePid, _ -> true).selectOwners(members);
     return tcpServers.isEmpty()
-        ? ListeningSockets.findUnixSockets(tree.pid()).selectOwners(members)
+        ? ListeningSockets.findUnixSockets(namespacePid).selectOwners(members)
         : tcpServers;
   }
 
@@ -46,7 +49,7 @@ final class ServerLocator {
     if (!findServers(tree).isEmpty()) {
       return;
     }
-    if (!findPortSockets(tree).linkTargets().isEmpty() && findServers(tree).isEmpty()) {
+    if (!findPortSockets(tree.pid()).linkTargets().isEmpty() && findServers(tree).isEmpty()) {
       throw new IOException(
           "port %d belongs to a process outside the tree of process %d: run the server in the foreground, or as a service that reports the server's process ID"
               .formatted(port, tree.pid()));
@@ -58,7 +61,7 @@ final class ServerLocator {
     }
   }
 
-  private ListeningSockets findPortSockets(ProcessTree tree) {
-    return ListeningSockets.findTcpSockets(tree.pid(), candidate -> candidate == port);
+  private ListeningSockets findPortSockets(long namespacePid) {
+    return ListeningSockets.findTcpSockets(namespacePid, candidate -> candidate == port);
   }
 }

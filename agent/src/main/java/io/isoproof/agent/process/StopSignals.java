@@ -7,20 +7,23 @@ import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the signals of one stop. The server gets the stop signal once, and the whole timeout, while
- * its wrapper is suspended and so can neither signal, restart nor reap it. The wrapper gets the
- * signal afterwards, or with a timeout of its own if only it can stop the server. Not thread-safe.
+ * Sends the signals of one stop. Each server gets the stop signal once, and the whole timeout,
+ * while its wrapper is suspended and so can neither signal, restart nor reap it. The wrapper gets
+ * the signal afterwards, or with a timeout of its own if only it can stop the server. Not
+ * thread-safe.
  */
 final class StopSignals {
   enum WrapperState {
     /** The root has exited on its own, or is no wrapper. */
     UNSIGNALLED,
     SIGNALLED_BEFORE_SERVER_EXIT,
-    SIGNALLED_AFTER_SERVER_EXIT,
-    SERVER_TIMED_OUT
+    SIGNALLED_AFTER_SERVER_EXIT
   }
 
   /** How long a wrapper may take to react to its server's exit. */
@@ -33,6 +36,7 @@ final class StopSignals {
   private static final Duration IDLE_TIMEOUT = Duration.ofMillis(100);
 
   private static final Duration SUSPENSION_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SERVER_SCAN_INTERVAL = Duration.ofMillis(50);
 
   private static final List<Signal> SHUTDOWN_SIGNALS =
       List.of(Signal.HUP, Signal.INT, Signal.QUIT, Signal.USR1, Signal.USR2, Signal.TERM);
@@ -41,19 +45,32 @@ final class StopSignals {
   private final ProcessTree tree;
   private final Signal signal;
   private final NodeProcesses processes;
+  private final Supplier<List<ProcessEntry>> serverFinder;
   private final ExitCodeReader reader;
   private final Duration timeout;
+  private final List<Integer> serverCodes = new ArrayList<>();
+  private WrapperState wrapperState = WrapperState.UNSIGNALLED;
+  private boolean hasWorkLeft;
   private long deadlineNanos;
 
+  /** Null until the wrapper of an exited server is released. */
+  private @Nullable List<ProcessEntry> membersAtRelease;
+
+  /** {@code processes} are those at the start of the stop. */
   StopSignals(
-      Incarnation incarnation, NodeProcesses processes, ExitCodeReader reader, Duration timeout) {
+      Incarnation incarnation,
+      NodeProcesses processes,
+      Supplier<List<ProcessEntry>> serverFinder,
+      ExitCodeReader reader,
+      Duration timeout) {
     this.incarnation = incarnation;
     this.processes = processes;
+    this.serverFinder = serverFinder;
     this.reader = reader;
     this.timeout = timeout;
     tree = incarnation.tree();
     signal = incarnation.stopSignal();
-    restartTimeout();
+    deadlineNanos = computeNewDeadlineNanos();
   }
 
   /** Returns the reading of {@link System#nanoTime} by which all processes must have exited. */
@@ -61,46 +78,127 @@ final class StopSignals {
     return deadlineNanos;
   }
 
-  WrapperState sendSignals() throws IOException {
-    List<ProcessEntry> servers = processes.wrappedServers();
-    if (processes.servers().isEmpty()) {
-      tree.signalRoot(signal);
-      return WrapperState.UNSIGNALLED;
-    }
-    if (servers.isEmpty()) {
-      return signalServers() ? WrapperState.UNSIGNALLED : WrapperState.SERVER_TIMED_OUT;
-    }
-    boolean hasHandler = processes.root().stream().anyMatch(root -> root.catchesSignal(signal));
-    if (hasHandler && servers.stream().allMatch(server -> server.ignoresSignal(signal))) {
-      ProcessTree.sendSignal(signal, servers); // It may use sigwait(3).
-      tree.signalRoot(signal);
-      return WrapperState.SIGNALLED_BEFORE_SERVER_EXIT;
-    }
-    boolean areParentsIdle = suspendIdleWrappers();
-    boolean hasWorkLeft =
-        hasHandler ? areParentsIdle && !hasIndependentSibling() : processes.hasRelayingParent();
-    if (signalServers()) {
-      return releaseWrapper(hasWorkLeft);
-    }
-    return hasHandler && probeSignalTranslation()
-        ? WrapperState.SIGNALLED_BEFORE_SERVER_EXIT
-        : WrapperState.SERVER_TIMED_OUT;
+  WrapperState getWrapperState() {
+    return wrapperState;
   }
 
-  private void restartTimeout() {
-    deadlineNanos = System.nanoTime() + timeout.toNanos();
+  /** Returns the known exit codes of the servers that had a wrapper. */
+  List<Integer> getServerCodes() {
+    return List.copyOf(serverCodes);
+  }
+
+  /** Returns whether each server that was signalled has exited in time. */
+  boolean sendSignals() throws IOException {
+    if (processes.servers().isEmpty()) {
+      tree.signalRoot(signal);
+      return true;
+    }
+    return processes.wrappedServers().isEmpty()
+        ? signalServers(processes)
+        : stopWrappedServers(processes);
+  }
+
+  /** Returns whether the awaited servers have exited in time, and a server's code is known. */
+  boolean restoreProgress(StopProgress progress) throws IOException {
+    serverCodes.addAll(progress.serverCodes());
+    wrapperState = progress.wrapperState();
+    hasWorkLeft = progress.hasWorkLeft();
+    reader.watchProcesses(progress.awaitedServers());
+    if (!ProcessEntry.awaitExits(progress.awaitedServers(), deadlineNanos)) {
+      return false;
+    }
+    recordServerExits(progress.awaitedServers());
+    return !serverCodes.isEmpty();
+  }
+
+  /** Sends the signals that follow {@link #restoreProgress}. See {@link #sendSignals}. */
+  boolean sendRemainingSignals() throws IOException {
+    if (wrapperState == WrapperState.UNSIGNALLED) {
+      return releaseWrapper();
+    }
+    tree.resume();
+    return true;
+  }
+
+  /** {@code current} is {@link #processes}, unless the wrapper has started its server again. */
+  private boolean stopWrappedServers(NodeProcesses current) throws IOException {
+    List<ProcessEntry> servers = current.wrappedServers();
+    boolean hasHandler = current.root().stream().anyMatch(root -> root.catchesSignal(signal));
+    if (hasHandler && servers.stream().allMatch(server -> server.ignoresSignal(signal))) {
+      ProcessTree.sendSignal(signal, servers); // It may use sigwait(3).
+      signalRootBeforeServerExit(servers);
+      return awaitServerExits(current);
+    }
+    boolean areParentsIdle = suspendIdleWrappers(current);
+    boolean isFirstServer = current.equals(processes);
+    hasWorkLeft =
+        isFirstServer
+            && (hasHandler
+                ? areParentsIdle && !hasIndependentSibling()
+                : processes.hasRelayingParent());
+    storeProgress(servers);
+    if (!signalServers(current)) {
+      return hasHandler && probeSignalTranslation(current) && awaitServerExits(current);
+    }
+    recordServerExits(servers);
+    if (isFirstServer) {
+      return releaseWrapper();
+    }
+    signalInnerWrappers(current);
+    signalRootAfterServerExit();
+    return true;
+  }
+
+  private long computeNewDeadlineNanos() {
+    return System.nanoTime() + timeout.toNanos();
   }
 
   /** Returns whether all have exited. A server's children are signalled only if they outlive it. */
-  private boolean signalServers() throws IOException {
-    List<ProcessEntry> topmost = NodeProcesses.selectTopmostProcesses(processes.servers());
-    for (List<ProcessEntry> group : List.of(topmost, processes.servers())) {
+  private boolean signalServers(NodeProcesses current) throws IOException {
+    long serverDeadlineNanos = computeNewDeadlineNanos();
+    List<ProcessEntry> topmost = NodeProcesses.selectTopmostProcesses(current.servers());
+    for (List<ProcessEntry> group : List.of(topmost, current.servers())) {
       ProcessTree.sendSignal(signal, group);
-      if (!ProcessEntry.awaitExits(group, deadlineNanos)) {
+      if (!ProcessEntry.awaitExits(group, serverDeadlineNanos)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean awaitServerExits(NodeProcesses current) throws IOException {
+    if (!ProcessEntry.awaitExits(current.servers(), deadlineNanos)) {
+      return false;
+    }
+    recordServerExits(current.wrappedServers());
+    return true;
+  }
+
+  private void recordServerExits(List<ProcessEntry> servers) throws IOException {
+    serverCodes.addAll(reader.readExitCodes(servers));
+    storeProgress(List.of());
+    extendDeadline();
+  }
+
+  /** Gives the remaining processes time to react to an exit or a signal that has just happened. */
+  void extendDeadline() {
+    long nowNanos = System.nanoTime();
+    deadlineNanos =
+        nowNanos + Math.max(deadlineNanos - nowNanos, MINIMUM_WRAPPER_TIMEOUT.toNanos());
+  }
+
+  private void storeProgress(List<ProcessEntry> awaitedServers) {
+    ExitWatcher watcher = incarnation.exitWatcher();
+    if (watcher != null) {
+      new StopProgress(
+              processes.members(),
+              processes.servers(),
+              awaitedServers,
+              serverCodes,
+              hasWorkLeft,
+              wrapperState)
+          .writeProgress(watcher);
+    }
   }
 
   /**
@@ -108,25 +206,23 @@ final class StopSignals {
    * is not suspended, because the server needs it. Outer wrappers are suspended first, because a
    * shell with job control takes its child's suspension for an exit.
    */
-  private boolean suspendIdleWrappers() throws IOException {
-    Polling.waitUntil(IDLE_TIMEOUT, () -> processes.wrappers().stream().allMatch(this::isIdle));
-    List<ProcessEntry> idle = processes.wrappers().stream().filter(this::isIdle).toList();
+  private static boolean suspendIdleWrappers(NodeProcesses current) throws IOException {
+    Polling.waitUntil(IDLE_TIMEOUT, () -> current.wrappers().stream().allMatch(current::isIdle));
+    List<ProcessEntry> idle = current.wrappers().stream().filter(current::isIdle).toList();
     for (ProcessEntry wrapper : idle) {
       suspendProcesses(List.of(wrapper));
     }
-    return idle.containsAll(processes.parents());
-  }
-
-  private boolean isIdle(ProcessEntry wrapper) {
-    return wrapper.isWaitingForChild()
-        && processes.members().stream().noneMatch(wrapper::isTracerOf);
+    return idle.containsAll(current.parents());
   }
 
   private boolean hasIndependentSibling() {
     // A wrapper that polls may have no other live child in one of the scans.
     return processes.hasIndependentSibling()
-        || NodeProcesses.classifyMembers(tree.pid(), processes.servers(), tree.findMembers())
-            .hasIndependentSibling();
+        || classifyMembers(processes.servers()).hasIndependentSibling();
+  }
+
+  private NodeProcesses classifyMembers(List<ProcessEntry> servers) {
+    return NodeProcesses.classifyMembers(tree.pid(), servers, tree.findMembers());
   }
 
   private static void suspendProcesses(List<ProcessEntry> targets) throws IOException {
@@ -138,61 +234,138 @@ final class StopSignals {
   /**
    * Resumes the wrapper of servers that have exited. It first gets time to exit on its own if it
    * may pass on a failure, or has work left. Any other gets the signal before it resumes, because
-   * it would take the server's exit for a crash.
-   *
-   * @param hasWorkLeft whether the wrapper is expected to finish its script or relay the last
-   *     output
+   * it would take the server's exit for a crash. Returns false if a new server exceeds the timeout.
    */
-  private WrapperState releaseWrapper(boolean hasWorkLeft) throws IOException {
-    List<Integer> codes = reader.readExitCodes(processes.wrappedServers());
+  private boolean releaseWrapper() throws IOException {
+    membersAtRelease = tree.findMembers();
     boolean isClean =
-        codes.size() == processes.wrappedServers().size()
-            && codes.stream().allMatch(incarnation::isCleanExit);
-    long nowNanos = System.nanoTime();
-    long remainingNanos = Math.max(deadlineNanos - nowNanos, MINIMUM_WRAPPER_TIMEOUT.toNanos());
-    deadlineNanos = nowNanos + remainingNanos;
+        serverCodes.size() >= processes.wrappedServers().size()
+            && serverCodes.stream().allMatch(incarnation::isCleanExit);
     if (!processes.parents().isEmpty() && (!isClean || hasWorkLeft)) {
       tree.resume();
+      long nowNanos = System.nanoTime();
       if (ProcessEntry.awaitExits(
-          processes.root(), nowNanos + Math.min(WRAPPER_TIMEOUT.toNanos(), remainingNanos / 2))) {
-        return WrapperState.UNSIGNALLED;
+          processes.root(),
+          nowNanos + Math.min(WRAPPER_TIMEOUT.toNanos(), (deadlineNanos - nowNanos) / 2))) {
+        return true;
+      }
+      NodeProcesses current = findNewServers();
+      if (!current.wrappedServers().isEmpty()) {
+        return stopWrappedServers(current);
       }
     }
+    signalRootAfterServerExit();
+    return true;
+  }
+
+  private void signalRootAfterServerExit() throws IOException {
+    wrapperState = WrapperState.SIGNALLED_AFTER_SERVER_EXIT;
     tree.signalRoot(signal);
+    storeProgress(List.of());
     tree.resume();
-    return WrapperState.SIGNALLED_AFTER_SERVER_EXIT;
+  }
+
+  /** Restarts the timeout, because the servers' shutdown may begin only now. */
+  private void signalRootBeforeServerExit(List<ProcessEntry> servers) {
+    wrapperState = WrapperState.SIGNALLED_BEFORE_SERVER_EXIT;
+    tree.signalRoot(signal);
+    storeProgress(servers);
+    deadlineNanos = computeNewDeadlineNanos();
+  }
+
+  /** Ends a restart loop that the root's signal does not reach, such as one in a pipeline. */
+  private void signalInnerWrappers(NodeProcesses current) {
+    ProcessTree.sendSignal(
+        signal,
+        current.wrappers().stream()
+            .filter(wrapper -> wrapper.pid() != tree.pid() && processes.isMember(wrapper))
+            .toList());
   }
 
   /**
-   * Signals the wrapper of servers that have exceeded the timeout, restarts the timeout, and
-   * returns whether it sends them another signal than the stop signal in that time. They are
-   * suspended until then, so that it stays pending.
+   * Signals each new server once it listens, until {@code wrappers} exit or {@code
+   * scanDeadlineNanos}. A shell defers its trap while such a server runs. Returns whether each
+   * exited within the timeout.
    */
-  private boolean probeSignalTranslation() throws IOException {
-    List<ProcessEntry> servers = processes.wrappedServers();
+  boolean stopNewServers(List<ProcessEntry> wrappers, long scanDeadlineNanos) throws IOException {
+    while (wrappers.stream().anyMatch(ProcessEntry::isAlive)) {
+      NodeProcesses current = findNewServers();
+      if (!current.wrappedServers().isEmpty()) {
+        storeProgress(current.wrappedServers());
+        if (!signalServers(current)) {
+          return false;
+        }
+        signalInnerWrappers(current);
+        recordServerExits(current.wrappedServers());
+      }
+      if (System.nanoTime() - scanDeadlineNanos >= 0) {
+        break;
+      }
+      ProcessEntry.awaitExits(wrappers, System.nanoTime() + SERVER_SCAN_INTERVAL.toNanos());
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether those of {@code remaining} that the wrapper has started since its server's exit
+   * end within a timeout of their own. Each may be a server that does not listen yet.
+   */
+  boolean awaitNewCommandExits(List<ProcessEntry> remaining) throws IOException {
+    List<ProcessEntry> commands =
+        membersAtRelease == null
+            ? List.of()
+            : processes.selectNewCommands(membersAtRelease, remaining);
+    if (commands.isEmpty()) {
+      return true;
+    }
+    boolean exited = ProcessEntry.awaitExits(commands, computeNewDeadlineNanos());
+    extendDeadline();
+    return exited;
+  }
+
+  /** Classifies the members around the servers that have begun to listen during the stop. */
+  private NodeProcesses findNewServers() {
+    // Any member of a node that did not listen yet may become its server.
+    List<ProcessEntry> excluded =
+        processes.servers().isEmpty() ? processes.root() : processes.members();
+    List<ProcessEntry> servers =
+        NodeProcesses.selectTopmostProcesses(serverFinder.get()).stream()
+            .filter(server -> !NodeProcesses.containsPid(excluded, server.pid()))
+            .toList();
+    NodeProcesses current = servers.isEmpty() ? NodeProcesses.NONE : classifyMembers(servers);
+    reader.watchProcesses(current.wrappedServers());
+    return current;
+  }
+
+  /**
+   * Signals the wrapper of servers that have exceeded the timeout, and returns whether it sends
+   * them another signal than the stop signal within a second timeout. They are suspended until
+   * then, so that it stays pending.
+   */
+  private boolean probeSignalTranslation(NodeProcesses current) throws IOException {
+    List<ProcessEntry> servers = current.wrappedServers();
     suspendProcesses(servers);
-    tree.signalRoot(signal);
-    ProcessTree.sendSignal(Signal.CONT, processes.wrappers().reversed());
-    restartTimeout();
+    signalRootBeforeServerExit(servers);
+    ProcessTree.sendSignal(Signal.CONT, current.wrappers().reversed());
     Polling.waitUntil(
         timeout,
         () ->
             !tree.isRootAlive()
                 || servers.stream().noneMatch(ProcessEntry::isAlive)
-                || hasTranslatedSignal());
-    if (!hasTranslatedSignal()) {
+                || hasTranslatedSignal(servers));
+    if (!hasTranslatedSignal(servers)) {
       return false;
     }
     tree.resume();
     return true;
   }
 
-  private boolean hasTranslatedSignal() {
+  private boolean hasTranslatedSignal(List<ProcessEntry> servers) {
     return SHUTDOWN_SIGNALS.stream()
         .filter(candidate -> candidate != signal)
         .anyMatch(
             candidate ->
-                processes.wrappedServers().stream()
+                servers.stream()
                     .anyMatch(server -> server.isAlive() && server.hasPendingSignal(candidate)));
   }
 }

@@ -6,6 +6,7 @@ import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -77,12 +78,11 @@ public interface ProcessControl {
   boolean awaitExit(Duration timeout) throws IOException;
 
   /**
-   * Waits up to {@code timeout} for the exit of the server of the last {@link #markReady}, and
-   * returns its code if that is known and abnormal. The code is lost once its wrapper has reaped
-   * it.
+   * Continues an interrupted {@link #stopProcess} of a wrapped server, once that has exited.
+   * Returns empty, and sends no signal, unless it exits within {@code timeout} with a known code.
    */
-  default OptionalInt awaitAbnormalServerCode(Duration timeout) throws IOException {
-    return OptionalInt.empty();
+  default Optional<StopResult> continueStop(Duration timeout) throws IOException {
+    return Optional.empty();
   }
 
   /** Returns whether this agent incarnation started the process, and so holds its pipes. */

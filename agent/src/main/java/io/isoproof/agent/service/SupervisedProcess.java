@@ -254,19 +254,19 @@ final class SupervisedProcess {
       return;
     }
     long startMillis = clockMillis.getAsLong();
-    OptionalInt serverCode = OptionalInt.empty();
+    Optional<StopResult> continued = control.continueStop(timeout);
+    if (continued.isPresent()) {
+      recordStopResult(continued.get(), timeout);
+      return;
+    }
     if (control.isAlive()) {
-      // The stop may have suspended a wrapper, which reaps the server when it resumes.
-      serverCode = control.awaitAbnormalServerCode(timeout);
-      control.resumeProcess();
+      control.resumeProcess(); // The stop may have suspended a wrapper.
     }
     boolean exited = control.awaitExit(timeout.minusMillis(clockMillis.getAsLong() - startMillis));
     StopResult result = control.stopProcess(Role.NODE, timeout, () -> {});
     recordStopResult(
         new StopResult(
-            result.timedOut(),
-            serverCode.isPresent() ? serverCode : result.abnormalExitCode(),
-            result.unobserved() || !exited),
+            result.timedOut(), result.abnormalExitCode(), result.unobserved() || !exited),
         timeout);
   }
 

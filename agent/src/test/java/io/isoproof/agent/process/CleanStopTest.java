@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ExitCodeReader;
+import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
@@ -19,6 +20,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +62,9 @@ class CleanStopTest {
 
   private boolean isServerListening = true;
 
+  /** When the agent crashes in the stop. The file "finish" appears before another continues it. */
+  private Polling.@Nullable Condition crashCondition;
+
   private static void assumeExitCodesInPidfds() {
     assumeTrue(ExitCodeReader.isSupportedByKernel(), "this test needs Linux 6.15");
   }
@@ -75,7 +83,9 @@ class CleanStopTest {
     String marker = UUID.randomUUID().toString();
     Path codeFile = directory.resolve("exit-code");
     ProcessBuilder builder = new ProcessBuilder();
-    ExitWatcher.wrapCommand(builder, Commands.concatenate(List.of("setsid"), command), codeFile);
+    List<String> prefix =
+        Commands.concatenate(List.of("setsid"), ProcessTree.createMarkerPrefix(marker));
+    ExitWatcher.wrapCommand(builder, Commands.concatenate(prefix, command), codeFile);
     Process reaper =
         builder
             .command(
@@ -93,14 +103,25 @@ class CleanStopTest {
         ProcessTree.killProcesses(ProcessEntry.find(watcher.process().pid()).stream().toList());
       }
       var incarnation = new Incarnation(tree, Signal.TERM, false, directory.toString(), watcher);
-      return new CleanStop(
+      var stop =
+          new CleanStop(
               "n1",
               incarnation,
               List.of(),
               null,
               () -> findServers(server),
-              directory.resolve("log"))
-          .stopProcess(Role.NODE, timeout, keepsPidfds ? () -> {} : reader::close, reader);
+              directory.resolve("log"));
+      if (crashCondition == null) {
+        return stop.stopProcess(Role.NODE, timeout, keepsPidfds ? () -> {} : reader::close, reader);
+      }
+      try (ExecutorService agent = Executors.newSingleThreadExecutor()) {
+        Future<StopResult> result =
+            agent.submit(() -> stop.stopProcess(Role.NODE, timeout, () -> {}));
+        assertThat(Polling.waitUntil(timeout, crashCondition)).isTrue();
+        result.cancel(true);
+      }
+      Files.createFile(directory.resolve("finish"));
+      return stop.continueStop(timeout).orElseThrow();
     } finally {
       tree.kill();
     }
@@ -208,6 +229,14 @@ class CleanStopTest {
     List<String> command =
         List.of("bash", "-c", wrapper, script, directory.resolve("restarted").toString());
     assertThat(stopServer(command, false, Duration.ofSeconds(8))).isEqualTo(CLEAN_STOP);
+  }
+
+  @Test
+  void processThatGetsItsSignalJustBeforeTheTimeoutHasTimeToExit() throws Exception {
+    String wrapper =
+        "(trap 'sleep 0.6; exit 0' TERM; while :; do sleep 0.1; done) & trap wait TERM; SERVER & wait";
+    assertThat(stopWrapper(wrapper, "trap 'exit 0' TERM", Duration.ofSeconds(3)))
+        .isEqualTo(CLEAN_STOP);
   }
 
   @Test
@@ -359,13 +388,63 @@ class CleanStopTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a server that starts after the root's exit has only the rest of the first timeout",
-      withExceptions = AssertionError.class)
   void serverThatAPipedLoopRestartsGetsItsOwnTimeout() throws Exception {
     String traps = "trap 'sleep 3; exit 0' TERM";
     String wrapper = "{ trap : TERM; SERVER; SERVER; } | cat";
     assertThat(stopWrapper(wrapper, traps, Duration.ofSeconds(5))).isEqualTo(CLEAN_STOP);
+  }
+
+  /** The first server exits with 0, and each later one with {@code laterExitCode}. */
+  private StopResult stopRestartLoop(String wrapper, int laterExitCode) throws Exception {
+    String traps =
+        """
+        cd %s; echo >> starts
+        if test -e first; then trap 'exit %d' TERM; ln -sfn $$ restarted; else trap 'exit 0' TERM; fi
+        touch first"""
+            .formatted(directory, laterExitCode);
+    return stopWrapper(wrapper, traps, Duration.ofSeconds(8));
+  }
+
+  @Test
+  void pipedRestartLoopEndsAfterOneRestart() throws Exception {
+    assertThat(stopRestartLoop("trap 'exit 0' TERM; while :; do SERVER; done | cat", 0))
+        .isEqualTo(CLEAN_STOP);
+    assertThat(Files.readAllLines(directory.resolve("starts"))).hasSize(2);
+  }
+
+  @Test
+  void restartedServerIsJudgedBeforeItsWrapperCanKillIt() throws Exception {
+    String wrapper = "trap 'kill -KILL $!; exit 0' TERM; while :; do SERVER & wait $!; done";
+    assertThat(stopRestartLoop(wrapper, 101)).isEqualTo(new StopResult(false, OptionalInt.of(101)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "while :; do SERVER; sleep 600; done",
+        "trap 'exit 0' TERM; while :; do SERVER; done",
+        "trap 'kill $!; exit $?' TERM; SERVER & while kill -0 $!; do sleep 0.2; done; exit 3"
+      })
+  void restartedAgentContinuesACleanStop(String wrapper) throws Exception {
+    Path file = directory.resolve("stopping");
+    String traps =
+        """
+        cd %s; if test -e stopping; then ln -s $$ restarted; trap 'exit 0' TERM; else
+        trap 'touch stopping; until test -e finish; do sleep 0.01; done; exit 0' TERM; fi"""
+            .formatted(directory);
+    crashCondition = () -> Files.exists(file);
+    assertThat(stopWrapper(wrapper, traps, Duration.ofSeconds(20))).isEqualTo(CLEAN_STOP);
+  }
+
+  @Test
+  void restartedAgentKeepsTheCodeOfAServerThatWasReaped() throws Exception {
+    Path file = directory.resolve("reaped");
+    String wrapper =
+        "cd %s; SERVER; touch reaped; until test -e finish; do sleep 0.01; done"
+            .formatted(directory);
+    crashCondition = () -> Files.exists(file);
+    assertThat(stopWrapper(wrapper, "trap 'exit 101' TERM", Duration.ofSeconds(20)))
+        .isEqualTo(new StopResult(false, OptionalInt.of(101)));
   }
 
   @Test

@@ -334,7 +334,7 @@ class NodeJournalTest {
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void restartedAgentJudgesTheServerUnderASuspendedWrapper(
       Environment environment, @TempDir Path directory) throws Exception {
-    assertThat(listExitsOfInterruptedRestart(environment, directory, 101))
+    assertThat(listExitsOfInterruptedRestart(environment, directory, "SERVER; exit 0", 101))
         .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
         .containsExactly(tuple(Kind.STOP_FAILED, 101));
   }
@@ -343,12 +343,21 @@ class NodeJournalTest {
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void restartedAgentCompletesACleanStopUnderASuspendedWrapper(
       Environment environment, @TempDir Path directory) throws Exception {
-    assertThat(listExitsOfInterruptedRestart(environment, directory, 0)).isEmpty();
+    assertThat(listExitsOfInterruptedRestart(environment, directory, "SERVER; exit 0", 0))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void restartedAgentCompletesACleanStopUnderARestartLoop(
+      Environment environment, @TempDir Path directory) throws Exception {
+    assertThat(listExitsOfInterruptedRestart(environment, directory, "while :; do SERVER; done", 0))
+        .isEmpty();
   }
 
   private static List<ProcessEvent> listExitsOfInterruptedRestart(
-      Environment environment, Path directory, int exitCode) throws Exception {
-    try (AgentFixture agent = startWithWrapper(environment, directory, "SERVER; exit 0")) {
+      Environment environment, Path directory, String wrapper, int exitCode) throws Exception {
+    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
       agent.startRun(RUN_ID, 1, Map.of());
       agent.markReady("n1");
       ProcessEntry server = findServer(agent);
@@ -361,6 +370,7 @@ class NodeJournalTest {
       Files.createFile(agent.resolveRunFile("nodes/n1/finish"));
       waitUntil("the server has exited", () -> !server.isAlive());
       restartAgent(agent);
+      agent.healFault(1); // Waits for the stop's result.
       return agent.listExits("n1");
     }
   }
