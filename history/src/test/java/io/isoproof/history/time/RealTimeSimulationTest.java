@@ -136,6 +136,31 @@ class RealTimeSimulationTest {
     }
   }
 
+  /** Each of the two transactions can be off by the uncertainty. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void overloadedRunOrdersEveryPairBeyondTwiceItsUncertainty(long seed) throws IOException {
+    SimulatedRun run = new SimulatedRun(seed, 4, 3, false);
+    SplittableRandom random = new SplittableRandom(seed);
+    run.advanceMillis(500);
+    for (int step = 0; step < 15; step++) {
+      run.addRecorderDelay(random.nextInt(3), random.nextInt(100), random.nextInt(100));
+      run.pauseRecorder(random.nextInt(3), random.nextInt(400));
+      run.pauseProcess(random.nextInt(4), random.nextInt(400));
+      run.advanceMillis(400);
+    }
+    run.advanceMillis(2_000);
+    run.finishRun();
+
+    try (RunHistory history = writeAndOpen(run, seed)) {
+      List<Interval> intervals =
+          getIntervals(run, TimedRow.readRows(history)).stream()
+              .filter(interval -> 100_000 < interval.trueStart() && interval.trueEnd() < 7_000_000)
+              .toList();
+      assertThat(countMissedOrders(intervals, 2 * history.getMaxTimeUncertaintyMicros())).isZero();
+    }
+  }
+
   @Test
   void leavesTheClockOfARecorderThatBecameSlowWhileTheOthersWerePaused() throws IOException {
     SimulatedRun run = new SimulatedRun(3, 4, 3, false);
