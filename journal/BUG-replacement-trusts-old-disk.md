@@ -16,7 +16,7 @@ A first fix only delayed such a move for 150 s. After a longer outage the operat
 | Another recorder holds the seal | After the delay of 150 s |
 | A majority of the others holds the recorded length of every stream (`RecorderCopyVerifier`). Running workers report theirs, an active majority bounds those of exited workers, and the coordinator knows the control streams | After the delay of 150 s |
 
-Otherwise the run ends unsealed and `unknown`, and `heal` finishes it with the disk that returns. The field `unverifiedDisks`, which withheld proofs of `garbage-read` after such moves, is gone.
+Otherwise the run ends unsealed and `unknown`, and `heal` finishes it with the disk that returns. The field `unverifiedDisks`, which withheld proofs of `garbage-read` after such moves, is no longer written, but [still read](BUG-stored-run-with-unverified-disks-becomes-invalid.md).
 
 A disk below its watermark counts as damaged, so a rollback without a reboot is detected even if no writer is left.
 
