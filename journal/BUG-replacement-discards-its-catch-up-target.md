@@ -1,4 +1,4 @@
-# A replacement discarded its catch-up target (partly open)
+# A replacement discarded its catch-up target
 
 **Found by** an independent tester of the recording, once, under random failures.
 
@@ -14,12 +14,12 @@ It reports `MAJORITY_LOST` only after it has copied what its peers hold. No form
 
 A peer's rollback in that time is [now detected](BUG-old-disk-is-not-detected.md).
 
-**Still open.** If the peer's disk is damaged before the replacement has a majority's votes, the result is `MAJORITY_LOST` and `unknown`, even if the replaced machine returns intact.
-Two of three recorders then lack data at once, which exceeds the condition of guarantee P1.
+**The replaced disk.** If the peer's disk was lost before the replacement had votes, the majority was lost even if the replaced machine returned intact.
+Now a recorder that is replaced at its first location runs a `ReplacedDiskSource`, and the coordinator starts it again while the replacement reports `MAJORITY_LOST`.
+`Recovery` counts that disk as its own if all peers have answered, and no incarnation in between can have voted. Peers prove that without a durable mark: each reports whether, while active, it saw the recorder go from its first location directly to the present incarnation (`FirstReplacements`).
 
-A replacement could copy the replaced disk and then count as complete. That is right only if no later incarnation was ever active, and one that has lost its own disk cannot know.
-Without that proof, a loss that is detected today would be silent. A fix therefore needs a durable mark on a majority before a replacement's first vote,
-a replaced recorder that still serves its batches, and a coordinator that starts it again and waits for it. This was designed, but not built.
+**Cost.** A summary has one more number. A lost majority that includes such a replacement ends the run after `timeouts.recorder-majority` instead of at once.
 
-**Test.** `ReplacementCatchUpTest.copiesFromTheIntactPeerAfterTheOtherLosesItsDisk` fails without the fix.
-`usesTheReplacedDiskIfAPeerLosesItsOwnBeforeItAnswers` is expected to fail.
+**Limit.** The reports and the first location are kept in memory. After a second move, a restart of the replacement or of the intact peers, or a takeover, two of three recorders have lost data, which exceeds guarantee P1, and the run is `unknown`. So it is if a running writer knows of a batch that only the replaced disk has.
+
+**Test.** `ReplacementCatchUpTest`, `RecorderReplacementScenarioTest.replacedRecorderIsStartedAgainWhileItsReplacementReportsALostMajority`, and `SimulationTest.noMajorityVotesWithoutAnAcknowledgedBatchAfterMostDisksAreLost`.

@@ -1,4 +1,4 @@
-# A cut-off coordinator enacted its old replacement later (partly open)
+# A cut-off coordinator enacted its old replacement later
 
 **Found by** reading, and reproduced by an independent tester of the recording.
 
@@ -8,11 +8,8 @@
 
 **Fix.** The coordinator proposes a move once, on its open connections to the other recorders, and adopts it only from their reply. It proposes no other move for 6 s unless the placement changes. Dropping the move when the coordinator is fenced was rejected: its gossip can reach a recorder before that.
 
-**Still open.** A move can still stay hidden if every recorder that got it is cut off before its next gossip, about 200 ms later. The same holds for a move at the first start while no other recorder answers.
-If it surfaces after another coordinator's move, and before that replacement has votes, the recorders report `MAJORITY_LOST` and the run is `unknown`. No replacement votes without the batches.
-`ConcurrentMoveTest` shows both, and its `majoritySurvivesTheMovesOfTwoCoordinators` is expected to fail.
+A move can still stay hidden if every recorder that got it is cut off before its next gossip, about 200 ms later, and surface after another coordinator's move.
+A recorder cannot refuse it: it learns of it from crash vectors too, and ignoring those would let a replaced recorder vote.
+Both replaced disks are intact, so the replacements [use them](BUG-replacement-discards-its-catch-up-target.md). Without them, they report `MAJORITY_LOST`.
 
-A recorder cannot refuse the second move: it learns of it from crash vectors too, and ignoring those would let a replaced recorder vote.
-Both replaced disks are intact, so [using them](BUG-replacement-discards-its-catch-up-target.md) would fix this as well.
-
-**Test.** `RecorderReplacementScenarioTest.isolatedCoordinatorKeepsNoMoveThatItsSuccessorLacks` and `RecorderServerTest.proposedLocationIsAdoptedOnlyFromARecorder`.
+**Test.** `ConcurrentMoveTest`, `RecorderReplacementScenarioTest.isolatedCoordinatorKeepsNoMoveThatItsSuccessorLacks` and `RecorderServerTest.proposedLocationIsAdoptedOnlyFromARecorder`.

@@ -59,8 +59,23 @@ public final class RecorderCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     System.err.println("Serving no longer: " + serveUntilReplaced().getMessage());
+    offerReplacedDisk();
     Thread.currentThread().join();
     return 0;
+  }
+
+  /** Returns only after a failure, or if the recorder was itself a replacement. */
+  private void offerReplacedDisk() {
+    RecorderGroup group = groupOptions.createGroup();
+    if (group.parsePlacement().getLocation(index).epoch() == 0) {
+      try (RecorderServer source =
+          RecorderServer.startReplacedDiskSource(
+              new RecorderConfiguration(group, index, directory, maxBytes, ClockFault.NONE))) {
+        System.err.println("Offering the disk no longer: " + source.awaitFailure());
+      } catch (IOException | UncheckedIOException e) {
+        System.err.println("Cannot offer the disk to the replacement: " + e.getMessage());
+      }
+    }
   }
 
   /** Starts a new incarnation after each storage failure; it repairs the directory from peers. */

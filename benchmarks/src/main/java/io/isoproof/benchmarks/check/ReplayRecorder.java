@@ -77,6 +77,7 @@ final class ReplayRecorder implements ConnectionHandler, AutoCloseable {
                 true,
                 false,
                 0,
+                0,
                 StreamCounts.copyOf(lengths),
                 StreamCounts.EMPTY,
                 StreamCounts.EMPTY);

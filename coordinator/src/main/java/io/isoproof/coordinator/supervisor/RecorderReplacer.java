@@ -67,6 +67,13 @@ final class RecorderReplacer {
 
   private final Set<Location> locationsWithoutSpare = new HashSet<>();
   private final Set<Location> locationsWithRequiredDisk = new HashSet<>();
+
+  /** The locations at this coordinator's start. */
+  private final List<Location> initialLocations;
+
+  /** The replacements that have reported a lost majority, and have not caught up since. */
+  private final Set<Location> locationsWithoutMajority = new HashSet<>();
+
   private final Throttle stopThrottle;
 
   /** Null until this coordinator can append to the log. */
@@ -86,6 +93,7 @@ final class RecorderReplacer {
     workingMillis = new long[getLocations().size()];
     Arrays.fill(workingMillis, context.loop().getRunningMillis());
     activeMillis = workingMillis.clone();
+    initialLocations = getLocations();
     stopThrottle = context.createThrottle(STOP_TIMEOUT);
   }
 
@@ -141,6 +149,27 @@ final class RecorderReplacer {
         return; // The statuses still count the disk that was given up.
       }
     }
+  }
+
+  /** Takes a status of the current placement. */
+  void trackLostMajority(RecorderStatus status) {
+    Location location = getLocations().get(status.index());
+    if (status.complete()) {
+      locationsWithoutMajority.remove(location);
+    } else if (status.state() == RecorderStatus.State.MAJORITY_LOST) {
+      locationsWithoutMajority.add(location);
+    }
+  }
+
+  /** Returns the recorder's first location, if only the disk there may restore a majority. */
+  Optional<Location> findNeededFirstLocation(int index) {
+    Location location = getLocations().get(index);
+    return Optional.of(initialLocations.get(index))
+        .filter(
+            first ->
+                first.placementEpoch() == 0
+                    && !first.agent().equals(location.agent())
+                    && locationsWithoutMajority.contains(location));
   }
 
   /** Returns whether the recorder is a guest that is not needed now. */
@@ -376,6 +405,9 @@ final class RecorderReplacer {
       for (int index = 0; index < workingMillis.length; index++) {
         Location location = getLocations().get(index);
         if ((!location.agent().equals(agent.getName()) || isSuspended(index))
+            && findNeededFirstLocation(index)
+                .filter(first -> first.agent().equals(agent.getName()))
+                .isEmpty()
             && !agent.findProcess(location.name()).stream().allMatch(RecorderReplacer::isStopped)) {
           agent.postRequest(new AgentRequest.StopProcess(location.name(), STOP_TIMEOUT));
         }

@@ -15,6 +15,7 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.Keywords;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -127,7 +128,15 @@ public final class RecorderSupervisor {
 
   /** Also starts the recorder on an empty machine, where it catches up from its peers. */
   private void startRecorder(int index, Throttle throttle) {
-    Placement.Location location = getLocation(index);
+    startProcess(index, getLocation(index), throttle);
+    replacer
+        .findNeededFirstLocation(index)
+        .ifPresent(first -> startProcess(index, first, throttle));
+  }
+
+  private void startProcess(int index, Placement.Location location, Throttle throttle) {
+    List<Placement.Location> locations = new ArrayList<>(context.getPlacement().recorders());
+    locations.set(index, location);
     TestConfiguration.RecordingSection recording = context.getConfiguration().recording();
     context
         .fleet()
@@ -144,7 +153,7 @@ public final class RecorderSupervisor {
                     new AgentRequest.StartRecorder(
                         location.name(),
                         index,
-                        context.getPlacement().listRecorderAddresses(),
+                        new Placement(locations, List.of()).listRecorderAddresses(),
                         recording.maxBytes(),
                         recording.getClockFault(location.name()))));
   }
@@ -171,6 +180,7 @@ public final class RecorderSupervisor {
     polling = false;
     replacer.learnPlacement(poll.placement());
     statuses = poll.statuses().stream().map(this::discardIfReplaced).toList();
+    statuses.forEach(replacer::trackLostMajority);
     statuses.forEach(
         status -> shortages.get(status.index()).addStatus(status, context.getClockMillis()));
     statuses.stream()
@@ -259,7 +269,10 @@ public final class RecorderSupervisor {
 
   /** Returns whether a majority can no longer be expected to return. */
   public boolean isMajorityLost() {
-    return holdsForMajority(status -> status.state() == RecorderStatus.State.MAJORITY_LOST)
+    return holdsForMajority(
+            status ->
+                status.state() == RecorderStatus.State.MAJORITY_LOST
+                    && replacer.findNeededFirstLocation(status.index()).isEmpty())
         || (!hasMajority()
             && context.getClockMillis() - lastMajorityMillis
                 > context.getTimeouts().recorderMajority().toMillis());

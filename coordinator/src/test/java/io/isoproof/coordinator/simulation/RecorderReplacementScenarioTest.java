@@ -183,6 +183,22 @@ class RecorderReplacementScenarioTest {
     verifyThatNoRecorderMoves(run);
   }
 
+  @Test
+  void replacedRecorderIsStartedAgainWhileItsReplacementReportsALostMajority() {
+    SimulatedRun run = startRun(1);
+    new FailureInjector(run)
+        .scheduleMachineFailure(100_000, "recorder-1", FailureKind.CRASH, 30_000);
+    run.scheduleInPhase(RunPhase.RUNNING, 101_000, () -> run.recorders.needsReplacedDisk = true);
+    run.scheduleInPhase(RunPhase.RUNNING, 112_000, () -> getRecorder("r2").killProcess());
+
+    awaitValidOutcome(run);
+
+    assertThat(run.readLog().getRecorderReplacements())
+        .extracting(replacement -> replacement.location().agent())
+        .containsExactly("spare-1");
+    assertThat(run.recorders.needsReplacedDisk).isFalse();
+  }
+
   private void killFirstWorker() {
     fleet.listProcesses(SimulatedWorker.class).stream()
         .filter(worker -> worker.streamId == 0)

@@ -62,6 +62,9 @@ final class SimulatedRecorders {
         active = false;
         return;
       }
+      if (awaitsReplacedDisk(this)) {
+        return;
+      }
       active =
           active
               || isMajority(countReachable(this, peer -> peer.active))
@@ -86,6 +89,11 @@ final class SimulatedRecorders {
 
   /** Whether no restarted recorder can verify its disk, as after a reboot or with an old disk. */
   boolean losesWatermarks;
+
+  /**
+   * Whether inactive recorders report a lost majority until a replacement reaches its first disk.
+   */
+  boolean needsReplacedDisk;
 
   /** What the recorders other than r1 hold if their disks are old, or else null. */
   Map<Integer, Long> oldDiskLengths;
@@ -137,6 +145,18 @@ final class SimulatedRecorders {
       replacedRecorderStartCount++;
     }
     return started;
+  }
+
+  private boolean awaitsReplacedDisk(RecorderProcess recorder) {
+    needsReplacedDisk &=
+        recorder.location.epoch() == 0
+            || recorder.machine.fleet.listProcesses(RecorderProcess.class).stream()
+                .noneMatch(
+                    other ->
+                        other.name.equals(recorder.name)
+                            && other.location.epoch() == 0
+                            && recorder.canReach(other));
+    return needsReplacedDisk && !recorder.active;
   }
 
   private void restoreState(RecorderProcess started, RecorderProcess previous) {
@@ -319,7 +339,11 @@ final class SimulatedRecorders {
     boolean low = full || recorder.machine.lowSpace;
     return new RecorderStatus(
         index,
-        recorder.active ? RecorderStatus.State.ACTIVE : RecorderStatus.State.WAITING_FOR_PEERS,
+        recorder.active
+            ? RecorderStatus.State.ACTIVE
+            : needsReplacedDisk
+                ? RecorderStatus.State.MAJORITY_LOST
+                : RecorderStatus.State.WAITING_FOR_PEERS,
         recorder.incarnation,
         epoch,
         recorder.complete,

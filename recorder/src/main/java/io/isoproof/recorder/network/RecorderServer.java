@@ -10,10 +10,12 @@ import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecorderStatus.State;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.protocol.Environment;
+import io.isoproof.recorder.protocol.PlacementTracker;
 import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.StateMachine;
 import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.relay.RelayDirectory;
+import io.isoproof.recorder.replica.ReplacedDiskSource;
 import io.isoproof.recorder.replica.Replica;
 import io.isoproof.recorder.storage.FileDisk;
 import io.isoproof.recorder.storage.PlacementFile;
@@ -57,8 +59,8 @@ public final class RecorderServer implements AutoCloseable {
   private @Nullable SharedMemoryWatermark watermark;
   private State loggedState = State.UNREACHABLE;
 
-  private RecorderServer(RecorderConfiguration configuration) throws IOException {
-    loop = new ProtocolLoop(configuration.group(), configuration.index());
+  private RecorderServer(RecorderConfiguration configuration, int ownIndex) throws IOException {
+    loop = new ProtocolLoop(configuration.group(), ownIndex);
     try {
       disk = new FileDisk(configuration.directory());
     } catch (IOException e) {
@@ -73,10 +75,26 @@ public final class RecorderServer implements AutoCloseable {
    * @throws IllegalArgumentException if the directory belongs to another recorder or run
    */
   public static RecorderServer start(RecorderConfiguration configuration) throws IOException {
-    RecorderServer server = new RecorderServer(configuration);
+    RecorderServer server = new RecorderServer(configuration, configuration.index());
     try {
       server.startReplica(configuration);
     } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    return server;
+  }
+
+  /**
+   * Loads the directory of a recorder that has been replaced at its first location, and offers it
+   * to the replacement. Does not listen.
+   */
+  public static RecorderServer startReplacedDiskSource(RecorderConfiguration configuration)
+      throws IOException {
+    RecorderServer server = new RecorderServer(configuration, PlacementTracker.CLIENT);
+    try {
+      server.startSource(configuration);
+    } catch (RuntimeException e) {
       server.close();
       throw e;
     }
@@ -101,17 +119,32 @@ public final class RecorderServer implements AutoCloseable {
     disk.close();
   }
 
-  private void startReplica(RecorderConfiguration configuration) throws IOException {
+  private RecorderStore loadStore(RecorderConfiguration configuration) {
     RecorderGroup group = configuration.group();
-    int index = configuration.index();
     StoreOptions options =
         new StoreOptions(
             group.runId(),
-            new Membership(index, group.addresses().size()),
+            new Membership(configuration.index(), group.addresses().size()),
             configuration.maxBytes(),
             StoreOptions.DEFAULT_LOG_BYTES,
             COMPACTION_PARALLELISM);
-    store = new RecorderStore(disk, options, this::executeInBackground);
+    return new RecorderStore(disk, options, this::executeInBackground);
+  }
+
+  private void startSource(RecorderConfiguration configuration) {
+    int index = configuration.index();
+    store = loadStore(configuration);
+    watermark = new SharedMemoryWatermark(configuration.group().runId(), configuration.directory());
+    Environment environment = Environment.createSystem(new StampClock(configuration.clockFault()));
+    loop.start(
+        new ReplacedDiskSource(index, loop.getLinks().get(index), store, watermark, environment));
+    loop.execute(() -> loop.mergePlacement(configuration.group().parsePlacement()));
+  }
+
+  private void startReplica(RecorderConfiguration configuration) throws IOException {
+    RecorderGroup group = configuration.group();
+    int index = configuration.index();
+    store = loadStore(configuration);
     Environment environment = Environment.createSystem(new StampClock(configuration.clockFault()));
     RecorderLocation location = group.parsePlacement().getLocation(index);
     watermark = new SharedMemoryWatermark(group.runId(), configuration.directory());

@@ -88,12 +88,15 @@ public sealed interface Message {
   }
 
   /**
-   * Recorder to its peers, periodically, and to a coordinator: what is on its disk.
+   * Recorder to its peers, periodically, and to a coordinator: what is on its disk. A replaced
+   * recorder sends it to its replacement.
    *
    * @param complete the disk has been caught up at some time and has shown no damage since
    * @param active this incarnation has caught up; only then is the summary a vote
    * @param sealStored the disk holds the seal of {@code group} and every batch that it names
    * @param fetchIntervalMillis the least time between a peer's requests; 0 unless compaction lags
+   * @param firstReplacementMask bit i is set if the sender was active when it learned of recorder
+   *     i's incarnation in {@code group}, and knew only of that recorder's first location before
    * @param missingLengths lengths above {@code lengths} that some recorder holds unless a majority
    *     has lost data
    */
@@ -104,6 +107,7 @@ public sealed interface Message {
       boolean active,
       boolean sealStored,
       int fetchIntervalMillis,
+      int firstReplacementMask,
       StreamCounts lengths,
       StreamCounts missingLengths,
       StreamCounts invocationCounts)

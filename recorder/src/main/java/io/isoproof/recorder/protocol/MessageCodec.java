@@ -184,6 +184,7 @@ public final class MessageCodec {
         .writeBoolean(summary.active())
         .writeBoolean(summary.sealStored())
         .writeInt(summary.fetchIntervalMillis())
+        .writeInt(summary.firstReplacementMask())
         .writeCounts(summary.lengths())
         .writeCounts(summary.missingLengths())
         .writeCounts(summary.invocationCounts());
@@ -196,6 +197,7 @@ public final class MessageCodec {
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readIndex(Integer.MAX_VALUE),
         reader.readIndex(Integer.MAX_VALUE),
         reader.readCounts(),
         reader.readCounts(),

@@ -7,7 +7,9 @@ import io.isoproof.recorder.protocol.Message.Summary;
 import io.isoproof.recorder.protocol.Quorums;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a started recorder holds everything that its earlier incarnations may have voted
@@ -33,6 +35,9 @@ final class Recovery {
    */
   private List<Summary> majorityVotes = List.of();
 
+  /** The last summary of this recorder's first disk, which another machine has. */
+  private @Nullable Summary replacedDisk;
+
   private boolean lossProven;
 
   Recovery(int index, int recorderCount, Storage storage, RequiredLengths requiredLengths) {
@@ -52,6 +57,12 @@ final class Recovery {
         || !target.group().vector().equals(summary.group().vector())) {
       targets.put(summary.recorder(), summary);
     }
+  }
+
+  /** Returns whether to copy the replaced disk. Requires that this one is not complete. */
+  boolean offerReplacedDisk(Summary summary, CrashVector known) {
+    replacedDisk = summary;
+    return findUsableReplacedDisk(known).isPresent();
   }
 
   /**
@@ -84,7 +95,11 @@ final class Recovery {
       return isMajority(activePeers.size()) ? State.CATCHING_UP : State.WAITING_FOR_PEERS;
     }
     boolean allPeersCovered = targets.values().stream().allMatch(this::isCovered);
-    if (group.established() && isMajority(recorderCount - countCompleteDisks(complete))) {
+    Optional<Summary> substitute =
+        complete ? Optional.empty() : findUsableReplacedDisk(group.vector());
+    if (substitute.isPresent()) {
+      allPeersCovered &= isCovered(substitute.get());
+    } else if (group.established() && isMajorityLost(complete)) {
       // The batches that remain to be copied may still cover majorityVotes.
       return majorityVotes.isEmpty() || allPeersCovered ? State.MAJORITY_LOST : State.CATCHING_UP;
     }
@@ -96,6 +111,26 @@ final class Recovery {
   /** Returns whether the complete disks, this recorder's included, form a majority. */
   boolean isMajorityComplete(boolean complete) {
     return isMajority(countCompleteDisks(complete));
+  }
+
+  /**
+   * Returns the replaced disk if only without it the majority is lost. It stands for this recorder
+   * if no incarnation has voted since: the majority that would have learned of one includes a peer
+   * that reports none.
+   */
+  private Optional<Summary> findUsableReplacedDisk(CrashVector known) {
+    long reportCount =
+        targets.values().stream()
+            .filter(peer -> FirstReplacements.isFirstReplacement(peer, index))
+            .count();
+    return Optional.ofNullable(replacedDisk)
+        .filter(
+            disk ->
+                disk.group().vector().equals(known)
+                    && haveAllPeersAnswered(targets, known)
+                    && isMajorityLost(false)
+                    && !isMajorityLost(disk.complete())
+                    && !isMajority(recorderCount - 1 - reportCount));
   }
 
   private boolean isVote(Summary peer, CrashVector known) {
@@ -113,6 +148,10 @@ final class Recovery {
   private boolean haveAllPeersAnswered(Map<Integer, Summary> summaries, CrashVector known) {
     return summaries.size() == recorderCount - 1
         && summaries.values().stream().allMatch(peer -> peer.group().vector().equals(known));
+  }
+
+  private boolean isMajorityLost(boolean complete) {
+    return isMajority(recorderCount - countCompleteDisks(complete));
   }
 
   private long countCompleteDisks(boolean complete) {

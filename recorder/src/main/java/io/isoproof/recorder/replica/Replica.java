@@ -65,6 +65,11 @@ public final class Replica implements StateMachine {
   private final Map<Integer, PendingReply> pendingReplies = new LinkedHashMap<>();
 
   private final Set<Endpoint> summaryRecipients = new LinkedHashSet<>();
+  private final FirstReplacements firstReplacements = new FirstReplacements();
+
+  /** Leads to the {@link ReplacedDiskSource} of this recorder, once that has sent a summary. */
+  private Endpoint replacedDisk = _ -> {};
+
   private GroupState group;
   private boolean complete;
 
@@ -97,15 +102,18 @@ public final class Replica implements StateMachine {
     this.environment = environment;
     requiredLengths = new RequiredLengths(storage);
     recovery = new Recovery(index, recorders.size(), storage, requiredLengths);
-    catchUp = new CatchUp(index, recorders, storage, environment);
+    List<Endpoint> sources = new ArrayList<>(recorders);
+    sources.set(index, message -> replacedDisk.send(message));
+    catchUp = new CatchUp(index, sources, storage, environment);
     writers = new WriterCounter(environment.readTimerNanos());
     admission = new AdmissionControl(storage::getCompactionBacklog, environment.timer());
     group = storage.getState().group();
     requireCurrentPlacement();
     // The directory of an earlier placement lacks what the machines in between acknowledged.
-    complete = storage.getState().complete() && getKnownPlacementEpoch() == placementEpoch;
+    complete =
+        watermark.confirmsCompleteDisk(index, storage)
+            && getKnownPlacementEpoch() == placementEpoch;
     invocations.updateAll(storage.getState().invocationCounts());
-    complete &= watermark.readValue().map(createWatermark()::covers).orElse(true);
     verified = complete && watermark.readValue().isPresent();
     saveStateIfChanged();
     updateWatermark();
@@ -118,6 +126,8 @@ public final class Replica implements StateMachine {
       case Append append -> onAppend(append, sender, /* relayed= */ false);
       case Message.MergedAppends merged ->
           merged.appends().forEach(append -> onAppend(append, sender, /* relayed= */ true));
+      case Summary summary when summary.recorder() == index ->
+          onReplacedDiskSummary(summary, sender);
       case Summary summary -> onSummary(summary);
       case ControlRequest request -> onControlRequest(request, sender);
       case Fetch fetch -> storage.read(fetch, sender::send);
@@ -272,9 +282,22 @@ public final class Replica implements StateMachine {
   private void onSummary(Summary summary) {
     mergeGroup(summary.group());
     invocations.updateAll(summary.invocationCounts());
-    if (summary.recorder() != index && summary.isCurrent(group.vector())) {
+    if (summary.isCurrent(group.vector())) {
       recovery.onSummary(summary);
       catchUp.onSummary(summary, !isActive() || group.fence().sealEpoch() > 0);
+      updateProgress();
+    }
+  }
+
+  private void onReplacedDiskSummary(Summary summary, Endpoint sender) {
+    mergeGroup(summary.group());
+    if (!complete) {
+      replacedDisk = sender;
+      summaryRecipients.add(sender);
+      invocations.updateAll(summary.invocationCounts());
+      if (recovery.offerReplacedDisk(summary, group.vector())) {
+        catchUp.onSummary(summary, /* urgent= */ true);
+      }
       updateProgress();
     }
   }
@@ -288,6 +311,7 @@ public final class Replica implements StateMachine {
   private void mergeGroup(GroupState other) {
     GroupState previous = group;
     group = previous.merge(other);
+    firstReplacements.updateMask(previous.vector(), group.vector(), progress == State.ACTIVE);
     if (group.vector().getIncarnation(index) > previous.vector().getIncarnation(index)) {
       // The disk had forgotten an earlier start, or another machine runs this recorder.
       requireCurrentPlacement();
@@ -378,17 +402,14 @@ public final class Replica implements StateMachine {
     }
   }
 
-  private VoteWatermark.Value createWatermark() {
-    return new VoteWatermark.Value(group.vector().getIncarnation(index), storage.getBatchCount());
-  }
-
   /**
    * An old disk must not reach the watermark later by copying other batches. A stored seal proves
    * the disk by itself, and ends the run.
    */
   private void updateWatermark() {
     if (verified && !isSealStored()) {
-      watermark.writeValue(createWatermark());
+      watermark.writeValue(
+          new VoteWatermark.Value(group.vector().getIncarnation(index), storage.getBatchCount()));
     } else {
       watermark.deleteValue();
     }
@@ -437,6 +458,7 @@ public final class Replica implements StateMachine {
         isActive(),
         isSealStored(),
         storage.getCompactionBacklog().computeFetchIntervalMillis(),
+        firstReplacements.getMask(),
         storage.getLengths(),
         requiredLengths.getMissingLengths(),
         invocations.getCounts());

@@ -9,12 +9,7 @@ import java.util.Optional;
  */
 public interface VoteWatermark {
   /** The recorder's own incarnation, and the number of batches in all streams. */
-  record Value(long incarnation, long batchCount) {
-    /** Returns whether this state of a directory is not older than {@code other}. */
-    boolean covers(Value other) {
-      return incarnation >= other.incarnation && batchCount >= other.batchCount;
-    }
-  }
+  record Value(long incarnation, long batchCount) {}
 
   Optional<Value> readValue();
 
@@ -22,4 +17,15 @@ public interface VoteWatermark {
   void writeValue(Value value);
 
   void deleteValue();
+
+  /** Returns whether the state of {@code storage} is complete, and not older than the watermark. */
+  default boolean confirmsCompleteDisk(int index, Storage storage) {
+    DurableState state = storage.getState();
+    return state.complete()
+        && readValue().stream()
+            .allMatch(
+                value ->
+                    state.group().vector().getIncarnation(index) >= value.incarnation()
+                        && storage.getBatchCount() >= value.batchCount());
+  }
 }

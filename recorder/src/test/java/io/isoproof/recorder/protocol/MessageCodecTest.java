@@ -47,7 +47,7 @@ final class MessageCodecTest {
             7,
             8,
             true),
-        new Summary(1, group, true, false, true, 100, counts, counts, StreamCounts.EMPTY),
+        new Summary(1, group, true, false, true, 100, 5, counts, counts, StreamCounts.EMPTY),
         new ControlRequest(group),
         new Message.PlacementGossip(
             RecorderPlacement.parseAddresses(List.of("a:1", "[::1]:2@3", "c:3@1023/spare"))),

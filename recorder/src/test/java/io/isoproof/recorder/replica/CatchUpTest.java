@@ -157,6 +157,7 @@ final class CatchUpTest {
               true,
               false,
               fetchIntervalMillis,
+              0,
               StreamCounts.copyOf(Map.of(0, PEER_LENGTH)),
               StreamCounts.EMPTY,
               StreamCounts.EMPTY),

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A coordinator's move of recorder 0 reaches only recorder 1, and both are cut off. Another
@@ -25,11 +24,12 @@ final class ConcurrentMoveTest {
   private final RecorderMachines machines =
       new RecorderMachines(scheduler, network, PlantedDefect.NONE);
   private final List<SimulatedRecorder> recorders = machines.current;
+  private SimulatedProcess second;
 
   @BeforeEach
   void moveTwoRecorders() {
     SimulatedProcess first = startCoordinator();
-    SimulatedProcess second = startCoordinator();
+    second = startCoordinator();
     network.heal();
     scheduler.runFor(SETTLE_MILLIS);
 
@@ -41,6 +41,9 @@ final class ConcurrentMoveTest {
     network.connectOnly(Set.of(first.id, 0, 2));
     first.getPlacementTracker().announcePlacement(first.getPlacementTracker().getPlacement());
     scheduler.runFor(SETTLE_MILLIS);
+  }
+
+  private void healNetwork() {
     network.heal();
     second.getPlacementTracker().announcePlacement(second.getPlacementTracker().getPlacement());
     scheduler.runFor(SETTLE_MILLIS);
@@ -48,14 +51,18 @@ final class ConcurrentMoveTest {
 
   @Test
   void replacementsDoNotVoteWithoutTheReplacedDisks() {
+    machines.all.subList(0, 2).forEach(SimulatedRecorder::stopPermanently);
+    healNetwork();
+
     assertThat(recorders.subList(0, 2))
         .extracting(SimulatedRecorder::getState)
         .containsOnly(State.MAJORITY_LOST);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void majoritySurvivesTheMovesOfTwoCoordinators() {
+    healNetwork();
+
     assertThat(recorders).allMatch(SimulatedRecorder::isActive);
   }
 

@@ -89,6 +89,7 @@ enum PlantedDefect {
           summary.active(),
           summary.sealStored(),
           summary.fetchIntervalMillis(),
+          summary.firstReplacementMask(),
           summary.lengths(),
           summary.missingLengths(),
           summary.invocationCounts());

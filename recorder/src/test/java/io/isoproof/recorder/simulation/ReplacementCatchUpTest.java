@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A peer fails while recorder 0 of three is being replaced. The only batch was acknowledged by
@@ -88,12 +87,24 @@ final class ReplacementCatchUpTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void usesTheReplacedDiskIfAPeerLosesItsOwnBeforeItAnswers() {
     recorders.get(1).restartWithEmptyDisk();
     runWithOnly(0, 1, 2, replacementId);
 
     assertThatAllRecordersServeTheBatch();
+  }
+
+  @Test
+  void ignoresTheReplacedDiskOnceAnEarlierIncarnationOfTheReplacementMayHaveVoted() {
+    runWithOnly(1, 2, replacementId);
+    assertThatAllRecordersServeTheBatch();
+    recorders.get(0).restartWithEmptyDisk();
+    recorders.get(1).restartWithEmptyDisk();
+    runWithOnly(0, 1, 2, replacementId);
+
+    assertThat(recorders.subList(0, 2))
+        .extracting(SimulatedRecorder::getState)
+        .containsOnly(State.MAJORITY_LOST);
   }
 
   private void deliverSummariesWithoutBatch() {

@@ -144,7 +144,7 @@ final class SimulatedNetwork {
   }
 
   private boolean isConnected(Link link) {
-    return processes.get(link.destination()).isRunning() && !cutLinks.contains(link);
+    return processes.get(link.destination()).isListening() && !cutLinks.contains(link);
   }
 
   void cutRandomLinks() {

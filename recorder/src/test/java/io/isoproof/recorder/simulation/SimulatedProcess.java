@@ -6,6 +6,7 @@ import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.PlacementTracker;
 import io.isoproof.recorder.protocol.RecorderReplacedException;
 import io.isoproof.recorder.protocol.StateMachine;
+import io.isoproof.recorder.replica.ReplacedDiskSource;
 import io.isoproof.recorder.storage.DamagedFileException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -59,6 +60,10 @@ final class SimulatedProcess {
 
   boolean isRunning() {
     return machine != null;
+  }
+
+  boolean isListening() {
+    return machine != null && !(machine instanceof ReplacedDiskSource);
   }
 
   void setPaused(boolean paused) {

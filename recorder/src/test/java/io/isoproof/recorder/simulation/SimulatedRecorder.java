@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.history.storage.Membership;
 import io.isoproof.recorder.RecorderStatus;
+import io.isoproof.recorder.protocol.Endpoint;
+import io.isoproof.recorder.protocol.PlacementTracker;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.recorder.protocol.RecorderReplacedException;
+import io.isoproof.recorder.replica.ReplacedDiskSource;
 import io.isoproof.recorder.replica.Replica;
 import io.isoproof.recorder.storage.DamagedFileException;
 import io.isoproof.recorder.storage.RecorderStore;
@@ -94,8 +97,8 @@ final class SimulatedRecorder {
     process.kill();
   }
 
-  boolean isStoppedPermanently() {
-    return stoppedPermanently;
+  boolean hasStoppedServing() {
+    return stoppedPermanently || (process.isRunning() && !process.isListening());
   }
 
   SimulatedDisk getDisk() {
@@ -103,11 +106,11 @@ final class SimulatedRecorder {
   }
 
   boolean isActive() {
-    return process.isRunning() && replica.isActive();
+    return process.isListening() && replica.isActive();
   }
 
   RecorderStatus.State getState() {
-    return process.isRunning() ? replica.getStatus().state() : RecorderStatus.State.UNREACHABLE;
+    return process.isListening() ? replica.getStatus().state() : RecorderStatus.State.UNREACHABLE;
   }
 
   int getReportedEpoch() {
@@ -119,7 +122,7 @@ final class SimulatedRecorder {
   }
 
   boolean reportsVerifiedDisk() {
-    return process.isRunning() && replica.isDiskVerified();
+    return process.isListening() && replica.isDiskVerified();
   }
 
   boolean hasSeal(int epoch) {
@@ -188,13 +191,17 @@ final class SimulatedRecorder {
 
   @Override
   public String toString() {
-    return process.isRunning() ? "\n" + replica.getStatus() + " " + disk : "\nstopped";
+    return process.isListening() ? "\n" + replica.getStatus() + " " + disk : "\nstopped";
   }
 
   private void onFailure(RuntimeException failure) {
     if (failure instanceof RecorderReplacedException) {
       assertThat(network.getLatestPlacement().getLocation(getIndex()))
           .isGreaterThan(placement.getLocation(getIndex()));
+      if (getPlacementEpoch() == 0) {
+        startReplacedDiskSource();
+        return;
+      }
       stoppedPermanently = scheduler.drawChance(0.5);
     }
     if (failure instanceof DamagedFileException && !hasLostData) {
@@ -234,6 +241,22 @@ final class SimulatedRecorder {
     process.start(replica);
     store.resumeCompaction();
     process.scheduleWithin(500, this::scrubRepeatedly);
+  }
+
+  private void startReplacedDiskSource() {
+    process.kill();
+    try {
+      store = new RecorderStore(disk, options, this::executeInBackground);
+    } catch (SimulatedDisk.InterruptedOperation e) {
+      onFailure(e);
+      return;
+    }
+    Endpoint replacement =
+        network.getRecorderEndpoints(process, PlacementTracker.CLIENT, placement).get(getIndex());
+    process.getPlacementTracker().announcePlacement(placement);
+    process.start(
+        new ReplacedDiskSource(
+            getIndex(), replacement, store, watermark, process.createEnvironment()));
   }
 
   private void scrubRepeatedly() {

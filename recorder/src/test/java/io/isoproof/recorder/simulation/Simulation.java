@@ -98,13 +98,49 @@ final class Simulation {
         "each replaced recorder has stopped",
         () ->
             machines.all.stream()
-                .allMatch(
-                    machine -> recorders.contains(machine) || machine.isStoppedPermanently()));
+                .allMatch(machine -> recorders.contains(machine) || machine.hasStoppedServing()));
     return new Result(
         scheduler.getEventCount(),
         clientRecord.countAcknowledged(),
         faultCount,
         machines.all.size() - recorders.size());
+  }
+
+  /**
+   * Erases and replaces disks beyond a minority, and checks only that no majority lacks an
+   * acknowledged batch. Returns whether a majority became active again after such a loss.
+   */
+  boolean runWithLostMajority() {
+    runUntil(
+        "all recorders are active", () -> recorders.stream().allMatch(SimulatedRecorder::isActive));
+    startWorker();
+    startWorker();
+    startCoordinator();
+    boolean majorityLost = false;
+    // The first disk remains, or else the recorders could start a new run.
+    for (int stepCount = scheduler.random.nextInt(2, 9);
+        stepCount > 0 && recorders.size() > 2;
+        stepCount--) {
+      SimulatedRecorder recorder = scheduler.drawElement(recorders.subList(1, recorders.size()));
+      switch (scheduler.random.nextInt(8)) {
+        case 0, 1, 2 -> machines.replaceRecorder(recorder.getIndex(), network.getLatestPlacement());
+        case 3, 4 -> recorder.restartWithEmptyDisk();
+        case 5 -> network.cutRandomLinks();
+        case 6 -> pauseTemporarily(network.drawProcess());
+        default -> scheduler.drawElement(machines.all).crash(true);
+      }
+      majorityLost |=
+          2 * recorders.stream().filter(machines::hasLostData).count() > recorders.size();
+      for (int count = scheduler.drawElement(List.of(0, 0, 5, 150)); count > 0; count--) {
+        runOneInterval();
+      }
+    }
+    network.heal();
+    for (long millis = 0; millis < FAULT_PERIOD_MILLIS; millis += CHECK_INTERVAL_MILLIS) {
+      network.updateObsoletePlacements();
+      runOneInterval();
+    }
+    return majorityLost && recorders.stream().allMatch(SimulatedRecorder::isActive);
   }
 
   /** Each schedule uses a random subset of the faults, which makes rare combinations likelier. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,18 @@ final class SimulationTest {
   }
 
   @Test
+  void noMajorityVotesWithoutAnAcknowledgedBatchAfterMostDisksAreLost() {
+    long recoveryCount =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULE_COUNT / 5)
+            .parallel()
+            .filter(seed -> runSeed(seed, Simulation::runWithLostMajority))
+            .count();
+
+    System.out.println(recoveryCount + " schedules recovered from a lost majority");
+    assertThat(recoveryCount).isPositive();
+  }
+
+  @Test
   void repeatsTheSameExecutionForTheSameSeed() {
     for (long seed = 0; seed < 10; seed++) {
       assertThat(runSchedule(seed)).isEqualTo(runSchedule(seed));
@@ -58,8 +71,12 @@ final class SimulationTest {
   }
 
   private static Simulation.Result runSchedule(long seed) {
+    return runSeed(seed, Simulation::run);
+  }
+
+  private static <T> T runSeed(long seed, Function<Simulation, T> schedule) {
     try {
-      return new Simulation(seed, PlantedDefect.NONE).run();
+      return schedule.apply(new Simulation(seed, PlantedDefect.NONE));
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
     }
