@@ -18,6 +18,6 @@ If all recorders lack the same required batch, each gives up its `membership` fi
 
 **Cost.** A summary has one more list, of the streams in which its sender trails. The protocol version is 5.
 
-**Limit.** The lengths are kept in memory. If every process that knew them has ended, [nothing can detect the old disk](BUG-replacement-trusts-old-disk.md).
+**Limit.** If the writers end before a recorder has heard them, only a [watermark](BUG-replacement-trusts-old-disk.md) can expose the old disk.
 
 **Test.** `OldDiskTest`, `RecorderFailureTest.oldDisksThatTheWritersExposeLeaveAGap` and `ReplacementCatchUpTest.onlyPeerWithTheBatchDoesNotVoteWithoutItAfterARollback`.

@@ -173,7 +173,7 @@ class RunSimulationTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1_105})
-  void healReplacesARecorderWhoseMoveItHasMissed(long seed) {
+  void healLearnsAMissedMoveFromTheRecorders(long seed) {
     assertNoViolation(seed);
   }
 
@@ -289,7 +289,7 @@ class RunSimulationTest {
   }
 
   @Test
-  void healThatRestartsAllRecordersDelaysAMoveThatItHasMissed() {
+  void healThatRestartsAllRecordersLearnsAMissedMove() {
     assertNoVariedViolation(3_307_990);
   }
 

@@ -119,30 +119,14 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                 .count()
             * PAGE_MILLIS
         + (truth.healed ? RESTART_MILLIS : 0)
-        + (hasHealMissedRecorderMove() ? computeSecondMoveMillis() : 0)
         + (database.hasOccurred(DatabaseDefect.LOST_WRITE)
             ? run.configuration.timeouts().resolveReread().toMillis()
             : 0);
   }
 
-  /** After a second recorder's failure or restart, no majority is active until the move. */
-  private long computeSecondMoveMillis() {
-    return truth.hasFailure(this::delaysRecorderReplacement) || !run.hadRecorderMajorityAtHeal
-        ? computeReplacementDelayMillis()
-        : 4 * truth.agentTimeoutMillis;
-  }
-
   private long computeReplacementDelayMillis() {
     return run.configuration.timeouts().recorderMajority().toMillis()
         - 2 * truth.agentTimeoutMillis;
-  }
-
-  /** Returns whether a heal lacked a standby's move, and started a recorder that does not serve. */
-  private boolean hasHealMissedRecorderMove() {
-    return run.hasHealStartedReplacedRecorder
-        && run.fleet.coordinatorMachines.size() > 1
-        && truth.log.getCoordinatorStarts().size() > 2
-        && !truth.log.getRecorderReplacements().isEmpty();
   }
 
   /** Returns whether nothing in the cluster itself needs one of the long timeouts. */
@@ -308,26 +292,25 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
             == database.nodeCount;
   }
 
-  /** While a restarted peer may have an old disk, a lost recorder is not replaced at once. */
+  /**
+   * While a rebooted peer may have an old disk, a lost recorder is not replaced at once. A peer
+   * that has lost power together with the coordinator is down until the takeover.
+   */
   private boolean delaysRecorderReplacement(InjectedFailure failure) {
     return failure.isLong()
         && truth.hitsRecorder(failure)
-        && (truth.coincidesWithRecorderFault(failure)
-            || overlapsOtherRecorderFailure(failure)
-            || precedesRecorderRestart(failure));
-  }
-
-  /** A recorder that has lost power together with the coordinator is down until the takeover. */
-  private boolean precedesRecorderRestart(InjectedFailure failure) {
-    return truth.hasFailure(
-        other ->
-            !other.machine().equals(failure.machine())
-                && other.cutsPower()
-                && truth.hitsRecorder(other)
-                && truth.disturbsCoordinator(other)
-                && other.startMillis() <= failure.startMillis()
-                && failure.startMillis()
-                    <= other.startMillis() + TAKEOVER_MILLIS + RunTruth.DETECTION_MILLIS);
+        && truth.hasFailure(
+            other ->
+                !other.machine().equals(failure.machine())
+                    && other.cutsPower()
+                    && truth.hitsRecorder(other)
+                    && other.startMillis() <= truth.getEndMillis(failure)
+                    && failure.startMillis()
+                        <= Math.max(
+                                truth.getEndMillis(other),
+                                other.startMillis()
+                                    + (truth.disturbsCoordinator(other) ? TAKEOVER_MILLIS : 0))
+                            + RunTruth.DETECTION_MILLIS);
   }
 
   /** Returns whether {@code failure} takes one coordinator's machine, and the other must go on. */
@@ -360,6 +343,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
   private boolean lacksSubstitute(InjectedFailure failure) {
     return run.fleet.layout == SimulatedFleet.Layout.LOCAL
         || truth.coincidesWithRecorderFault(failure)
+        || (truth.hitsRecorder(failure) && !hasSpare() && overlapsOtherRecorderFailure(failure))
         || truth.hasFailure(
             failure.startMillis(),
             truth.getEndMillis(failure),
@@ -371,6 +355,13 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                         || other.kind() == FailureKind.REFUSAL
                         || other.victim() == Victim.WORKER)
                     && sharesRole(other.machine(), failure.machine()));
+  }
+
+  private boolean hasSpare() {
+    return run.fleet.machines.stream()
+            .filter(machine -> machine.roles.contains(Role.RECORDER))
+            .count()
+        > run.configuration.recording().recorderCount();
   }
 
   /** Returns whether both have nodes of one cluster, or another role in common. */

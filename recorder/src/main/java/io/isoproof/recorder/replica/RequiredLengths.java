@@ -20,6 +20,7 @@ final class RequiredLengths {
 
   RequiredLengths(Storage storage) {
     this.storage = storage;
+    addLengths(storage.getRequiredLengths());
   }
 
   void addLength(int stream, long length) {

@@ -29,6 +29,9 @@ public interface Storage {
    */
   void setRequiredLengths(StreamCounts lengths);
 
+  /** Returns the lengths that were last set, also by an earlier incarnation. */
+  StreamCounts getRequiredLengths();
+
   /** Returns the number of consecutive batches of {@code stream}, from sequence number 0. */
   long getLength(int stream);
 

@@ -10,14 +10,12 @@ import io.isoproof.recorder.protocol.StreamCounts;
  * the loss of its newest files can be detected. Owned by the replica's thread.
  */
 record MembershipFile(Disk disk, Membership identity) {
-  /** Returns the lengths that the file lists; none if it is missing or corrupt. */
-  StreamCounts readLengths() {
+  /** Returns the file's contents, without any lengths if it is missing or corrupt. */
+  Membership readContents() {
     try {
-      return disk.readFile(RunLayout.MEMBERSHIP_FILE)
-          .map(bytes -> StreamCounts.copyOf(Membership.fromBytes(bytes).batchCounts()))
-          .orElse(StreamCounts.EMPTY);
+      return disk.readFile(RunLayout.MEMBERSHIP_FILE).map(Membership::fromBytes).orElse(identity);
     } catch (HistoryFormatException _) {
-      return StreamCounts.EMPTY;
+      return identity;
     }
   }
 

@@ -5,6 +5,7 @@ import io.isoproof.history.batch.Batch;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.storage.LogFormat;
+import io.isoproof.history.storage.Membership;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.history.storage.Seal;
 import io.isoproof.recorder.protocol.InvocationCounter;
@@ -67,7 +68,9 @@ public final class RecorderStore implements Storage, AutoCloseable {
   private void loadDirectory() {
     new DirectoryLoader(disk, catalog, invocations, storedSamples).loadFiles();
     catalog.streamFiles().forEach(file -> index.addRanges(file.ranges()));
-    if (!getState().complete() || countMissing(membershipFile.readLengths()) > 0) {
+    Membership stored = membershipFile.readContents();
+    requiredLengths = StreamCounts.copyOf(stored.requiredCounts());
+    if (!getState().complete() || countMissing(StreamCounts.copyOf(stored.batchCounts())) > 0) {
       stateFile.markDamaged();
     }
     measureSpace();
@@ -97,6 +100,11 @@ public final class RecorderStore implements Storage, AutoCloseable {
     }
     stateFile.saveState(state);
     updateMembershipFile();
+  }
+
+  @Override
+  public StreamCounts getRequiredLengths() {
+    return requiredLengths;
   }
 
   @Override

@@ -73,6 +73,17 @@ final class OldDiskTest {
   }
 
   @Test
+  void oldDiskStaysExposedAfterAnotherRestartWithoutTheWriter() throws IOException {
+    runWithOnly(1, 2, WRITER_ID);
+    recorders.get(1).crash(true);
+    recorders.get(2).crash(true);
+    runWithOnly(1, 2);
+
+    assertThat(recorders.get(2).reportsCompleteDisk()).isFalse();
+    assertThat(findGaps(1, 2)).extracting(Gap::location).containsExactly("all streams");
+  }
+
+  @Test
   void onlyTheDiskWithAllAcknowledgedBatchesIsVerifiedWithoutPeersOrWriters() {
     recorders.get(0).crash(false);
     runWithOnly();
