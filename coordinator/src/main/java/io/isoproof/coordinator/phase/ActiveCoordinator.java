@@ -236,7 +236,7 @@ final class ActiveCoordinator {
         recorders.recordMajorityContact();
       }
       recorders.startLogging(predecessorLog);
-      context.machines().startLogging(predecessorLog.getMachines());
+      context.machines().startLogging(predecessorLog.getMachines(), recorders::hasMajority);
       context.clusters().restoreStates(predecessorLog);
       phases =
           new RunPhases(

@@ -22,14 +22,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Decides which machines are lost, and logs them. A machine is lost while its agent has not
  * reported for {@code timeouts.agent}, and two other machines get no answer from it. If only one
- * other machine answers, that one decides while the log is written. If none does, as in a local
- * run, nothing is lost. Owned by the event loop.
+ * other machine answers, that one decides while the recorders are reachable. If none does, as in a
+ * local run, nothing is lost. Owned by the event loop.
  */
 public final class MachineMonitor {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
@@ -65,6 +66,7 @@ public final class MachineMonitor {
   private final Map<String, Loss> lossesByAgent = new TreeMap<>();
   private final Map<String, String> agentsByNode = new HashMap<>();
   private final List<MachineRecord> recordsAfterSeal = new ArrayList<>();
+  private BooleanSupplier hasRecorderMajority = () -> true;
   private boolean logging;
   private boolean lossesChanged;
 
@@ -85,8 +87,11 @@ public final class MachineMonitor {
   /**
    * Adopts the predecessors' machines, and logs from now on until any coordinator begins the seal:
    * it may publish an outcome that depends on its losses. A loss lasts until it is refuted.
+   *
+   * @param hasRecorderMajority whether this coordinator reaches an active majority of the recorders
    */
-  public void startLogging(MachineLog predecessorLog) {
+  public void startLogging(MachineLog predecessorLog, BooleanSupplier hasRecorderMajority) {
+    this.hasRecorderMajority = hasRecorderMajority;
     logging = true;
     addressesByAgent.putAll(predecessorLog.getAddressesByAgent());
     predecessorLog.getLostMachines().stream()
@@ -216,7 +221,9 @@ public final class MachineMonitor {
     }
     List<AgentSession> probers = context.fleet().selectAgents(PROBER_COUNT, sharesHost.negate());
     // A coordinator that reaches one machine and no recorder majority may itself be cut off.
-    boolean mayBeCutOff = probers.size() < PROBER_COUNT && context.log().isStalled();
+    boolean mayBeCutOff =
+        probers.size() < PROBER_COUNT
+            && (context.log().isStalled() || !hasRecorderMajority.getAsBoolean());
     return new ProbeRound(
         context.getClockMillis(),
         mayBeCutOff ? List.of() : probers.stream().map(agent -> agent.sendRequest(probe)).toList());

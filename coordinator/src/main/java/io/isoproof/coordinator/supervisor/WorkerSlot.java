@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,9 @@ public final class WorkerSlot {
 
   /** Whether an orphaned incarnation may still run this slot's share of the rate. */
   private boolean mayOrphanRun;
+
+  /** The stream of a former incarnation that is to run until a later one runs the workload. */
+  private OptionalInt retainedStreamId = OptionalInt.empty();
 
   private boolean failedSinceCommit;
   private boolean movedSinceCommit;
@@ -262,6 +266,9 @@ public final class WorkerSlot {
     if (status == null || !newStatus.recordingStalled() || newStatus.majorityReplied()) {
       resetRecordingStall();
     }
+    if (newStatus.phase() != WorkerStatus.Phase.IDLE) {
+      retainedStreamId = OptionalInt.empty();
+    }
     if (mayOrphanRun) {
       resetLag(); // Catching up would exceed the target rate.
       mayOrphanRun = newStatus.appendOkCount() == 0;
@@ -316,6 +323,16 @@ public final class WorkerSlot {
                 agent ->
                     agent.isLaunching(name) && context.fleet().isAgentResponsive(agent.getName()))
             .isPresent();
+  }
+
+  /** Keeps the current incarnation running during a move, so that the load has no gap. */
+  void retainIncarnation() {
+    retainedStreamId = OptionalInt.of(streamId);
+    mayOrphanRun = true;
+  }
+
+  boolean isStreamRetained(int formerStreamId) {
+    return retainedStreamId.equals(OptionalInt.of(formerStreamId));
   }
 
   void markMoved() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -240,7 +241,8 @@ public final class WorkerSupervisor {
           .limit(stalled.size() == clusterProcesses.size() ? 1 : stalled.size())
           .filter(WorkerSlot::tryAcquireMove)
           .findFirst()
-          .ifPresent(this::moveProcess);
+          // max-outage counts only the time in which a process runs.
+          .ifPresent(process -> moveProcess(process, WorkerSlot::retainIncarnation));
     }
   }
 
@@ -250,6 +252,10 @@ public final class WorkerSupervisor {
    * @return false if no other machine can run workers
    */
   public boolean moveProcess(WorkerSlot process) {
+    return moveProcess(process, moved -> moved.stopProcess(STOP_TIMEOUT));
+  }
+
+  private boolean moveProcess(WorkerSlot process, Consumer<WorkerSlot> beforeMove) {
     if (mode == Mode.CLOSED || process.isAwaitingLog()) {
       return mode != Mode.CLOSED;
     }
@@ -262,7 +268,7 @@ public final class WorkerSupervisor {
             .placeProcess(Role.WORKER);
     target.ifPresent(
         agent -> {
-          process.stopProcess(STOP_TIMEOUT);
+          beforeMove.accept(process);
           process.abandonAgent();
           startProcess(process, agent.name());
           process.markMoved();
@@ -391,7 +397,9 @@ public final class WorkerSupervisor {
           recorders.closeWorkerStreams(process.listOrphanedStreamIds());
         }
         enforceMode(process, status.phase());
-      } else if (!isAssignedAgent || context.getClockMillis() >= backlogEndMillis) {
+      } else if (isAssignedAgent
+          ? context.getClockMillis() >= backlogEndMillis
+          : mode != Mode.INVOKING || !process.isStreamRetained(status.streamId())) {
         // The process was replaced while its agent was unreachable or cut off. The request names
         // its replacement on the same agent too, so a delayed status must not cause it.
         agent.postRequest(new AgentRequest.StopProcess(process.getName(), STOP_TIMEOUT));
