@@ -180,7 +180,7 @@ public final class FaultStateMachine {
     }
     synchronized (existing) {
       FaultStatus resolved = findResolution(faultId);
-      return resolved != null ? resolved : Objects.requireNonNull(existing.status);
+      return resolved != null ? resolved : addInjectionAge(Objects.requireNonNull(existing.status));
     }
   }
 
@@ -219,12 +219,15 @@ public final class FaultStateMachine {
    * @throws IOException if that record could not be made durable
    */
   public FaultStatus healFault(long epoch, long faultId) throws IOException {
-    FaultStatus status = undoOrRejectFault(epoch, faultId);
-    Injection injection = injectionsByFaultId.get(faultId);
+    return addInjectionAge(undoOrRejectFault(epoch, faultId));
+  }
+
+  private FaultStatus addInjectionAge(FaultStatus status) {
+    Injection injection = injectionsByFaultId.get(status.faultId());
     return injection == null
         ? status
         : new FaultStatus(
-            faultId,
+            status.faultId(),
             status.state(),
             status.detail(),
             status.undoCommand(),

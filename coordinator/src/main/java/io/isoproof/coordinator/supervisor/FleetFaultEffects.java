@@ -7,6 +7,7 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fault.FaultEffects;
+import io.isoproof.coordinator.fault.FaultLog;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.log.ControlRecord;
@@ -230,6 +231,7 @@ final class FleetFaultEffects implements FaultEffects {
     Fault part = requireNonNull(requireNonNull(partsByFaultId.get(fault.id())).get(agent));
     boolean crashesAgent =
         role == TargetRole.AGENT && context.fleet().findReadyAgent(agent).isPresent();
+    long requestMillis = getClockMillis();
     sendRequest(
         agent,
         fault.id(),
@@ -237,9 +239,23 @@ final class FleetFaultEffects implements FaultEffects {
         reply -> {
           // An agent cannot confirm its own crash, so the closed connection is the evidence.
           boolean crashed = crashesAgent && context.fleet().findConnectedAgent(agent).isEmpty();
-          onReply.accept(
-              crashed ? new Reply(FaultStatus.State.APPLIED, "the connection closed") : reply);
+          if (crashed) {
+            onReply.accept(new Reply(FaultStatus.State.APPLIED, "the connection closed"));
+          } else if (isEffectOfEarlierPass(fault, reply, requestMillis)) {
+            onReply.accept(Reply.fromFailure("it was applied before the plan was resumed"));
+          } else {
+            onReply.accept(reply);
+          }
         });
+  }
+
+  /** Without a worker's clock, a predecessor's effect has no time on this pass over the plan. */
+  private boolean isEffectOfEarlierPass(FaultRecord fault, Reply reply, long requestMillis) {
+    return reply.state() == FaultStatus.State.APPLIED
+        && inheritedFaultIds.contains(fault.id())
+        && inheritedOriginMillis.isEmpty()
+        && getClockMillis() - reply.confirmationMillis()
+            < requestMillis - FaultLog.MAX_TOLERATED_LATENESS_MILLIS;
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.coordinator.simulation.RunTruth.Node;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
+import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.MachineLog;
 import io.isoproof.run.log.MachineRecord.LostMachine;
 import io.isoproof.run.log.NodeInterval;
@@ -266,6 +267,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                 .anyMatch(
                     earlier ->
                         mayAwaitHeal(earlier, dueMillis, decisionMillis)
+                            || mayAwaitRepeatedHeal(earlier, dueMillis)
                             || mayAwaitAgentCheck(earlier, dueMillis)),
         "the cluster had recovered before %s",
         skip);
@@ -345,6 +347,25 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                             <= TOLERANCE_MILLIS);
   }
 
+  /** A successor asks every agent of an open fault to heal it, also one that had confirmed that. */
+  private boolean mayAwaitRepeatedHeal(FaultRecord fault, long dueMillis) {
+    ScheduledFault scheduled = truth.schedule.get(fault.id() - 1);
+    return toVirtualMillis(scheduled.startMillis() + scheduled.durationMillis()) <= dueMillis
+        && truth.log.getCoordinatorStarts().stream()
+            .flatMap(start -> start.faults().stream())
+            .anyMatch(
+                inherited -> inherited.id() == fault.id() && inherited.state() == FaultState.STUCK)
+        && fault.agents().stream()
+            .map(run.fleet::getMachine)
+            .filter(machine -> !isLostBefore(machine, dueMillis))
+            .anyMatch(
+                machine ->
+                    truth.hasFailure(
+                        dueMillis - TOLERANCE_MILLIS,
+                        dueMillis,
+                        failure -> failure.hidesAgent(machine)));
+  }
+
   private long computeLatestStartMillis(ScheduledFault fault) {
     return toVirtualMillis(fault.startMillis())
         + FaultLog.MAX_TOLERATED_LATENESS_MILLIS
@@ -371,6 +392,8 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                             && failure.machine().equals(node.machine())));
     return hitsNodeMachine
         || truth.disturbsCoordinator(failure)
+        // A standby that was cut off may take over from a working coordinator when it returns.
+        || (failure.victim() == Victim.STANDBY && truth.log.getCoordinatorStarts().size() > 1)
         || failure.kind() == FailureKind.FULL_DISK
         || truth.coincidesWithRecorderFault(failure)
         || (truth.hitsRecorder(failure)

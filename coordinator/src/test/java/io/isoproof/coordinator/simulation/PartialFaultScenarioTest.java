@@ -177,7 +177,8 @@ class PartialFaultScenarioTest {
     startRun(createFault(1, 31, FaultKind.PAUSE, TargetSelector.NAMED, "n1"));
     crashAgent("node-1", 2_500);
     scheduleAt(7_000, () -> setNodesBroken(true));
-    scheduleAt(46_000, () -> setNodesBroken(false));
+    // The third window ends at 45.8 s, and workers count their commits once a second.
+    scheduleAt(47_500, () -> setNodesBroken(false));
 
     FaultRecord fault = awaitFirstFault(RunOutcome.Kind.UNKNOWN);
     assertThat(fault.effective()).isTrue();

@@ -167,6 +167,32 @@ class PlanClockScenarioTest {
     assertThat(run.checkStoredHistory().run().coverage().longestOutageMillis()).isLessThan(2_000);
   }
 
+  @Test
+  void faultThatAPredecessorAppliedWithoutLoadIsNoCoverageOfTheResumedPlan() {
+    SimulatedRun run = startRunWithOneFault(60);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        1_000,
+        () -> fleet.listProcesses(SimulatedWorker.class).forEach(worker -> worker.hung = true));
+    crashCoordinatorAndWorkersAfterEffect(run);
+
+    run.awaitEnd();
+
+    assertThat(run.readLog().getEndedPasses()).hasSize(1);
+    assertThat(run.checkStoredHistory().run().coverage().effectiveFaultCount())
+        .as(simulator::formatTrace)
+        .isZero();
+  }
+
+  private void crashCoordinatorAndWorkersAfterEffect(SimulatedRun run) {
+    if (run.effectMillisByFaultId.isEmpty()) {
+      simulator.scheduleAction(1, () -> crashCoordinatorAndWorkersAfterEffect(run));
+    } else {
+      new FailureInjector(run).injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0);
+      fleet.listProcesses(SimulatedWorker.class).forEach(SimulatedProcess::killProcess);
+    }
+  }
+
   private void hangCoordinatorAfterEffect(SimulatedRun run) {
     if (run.effectMillisByFaultId.isEmpty()) {
       simulator.scheduleAction(1, () -> hangCoordinatorAfterEffect(run));
