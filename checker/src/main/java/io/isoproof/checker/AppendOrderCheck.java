@@ -136,7 +136,7 @@ final class AppendOrderCheck {
       case Undecided(long rank) ->
           Optional.of(
               ("The search for an order of the unread appends without %s exceeded its budget at transaction %s."
-                      + " Read each key at the end of the history.")
+                      + " Read each key at the end of the history, and keep its operations in time order.")
                   .formatted(type, history.getTransaction(rank).id()));
     };
   }

@@ -15,6 +15,7 @@ import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compares the checker with the oracle on histories whose verdict depends on the order of unread
@@ -73,6 +75,21 @@ class UnreadAppendOracleTest {
     CheckResult result = Checker.check(new InMemoryHistory(history), CheckOptions.forModels(model));
 
     assertThat(result.verdict()).as(result.reason()).isEqualTo(Verdict.VALID);
+  }
+
+  /** The ranks, with which the search begins, are unrelated to the commit order. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void concatenatedLogsOfADatabaseWithLongForksAreValid() {
+    List<RecordedTransaction> history =
+        new BlindAppendDatabase(30, 3, 10).generateHistory(1, 4_000);
+    history.sort(Comparator.comparingLong(transaction -> transaction.process() % 30));
+
+    CheckResult result =
+        Checker.check(
+            new InMemoryHistory(history), CheckOptions.forModels(ConsistencyModel.CONSISTENT_VIEW));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.VALID);
   }
 
   /** The search needs exponential time to refute the larger instance. */
