@@ -1,5 +1,6 @@
 package io.isoproof.workload;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param workloadMillis the time since the run's workload began, or 0 before this process joins it
  * @param hasReceivedRequest if true, the process ignores any further {@link WorkerRequest.Start}
  * @param recordedBatchCount this stream's batches that a majority has acknowledged
+ * @param nodeCommits one entry for each node with a commit since the previous line
  */
 public record WorkerStatus(
     int streamId,
@@ -39,7 +41,8 @@ public record WorkerStatus(
     long clockMillis,
     long workloadMillis,
     boolean hasReceivedRequest,
-    long recordedBatchCount) {
+    long recordedBatchCount,
+    List<NodeCommits> nodeCommits) {
   public boolean hasCompletedTask(long taskId) {
     return lastResult != null && lastResult.taskId() == taskId;
   }

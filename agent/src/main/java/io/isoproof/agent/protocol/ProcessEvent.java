@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param description a predicate whose subject is the process
  * @param exitCode 128 plus the number for a signal; null unless it is an exit with a known code
  * @param output the end of an exited process's output, from which a plugin tells the cause
+ * @param portClosedMillis for {@link Kind#START_FAILED}, the time on the clock of {@code id} until
+ *     which the incarnation is known not to have listened on the node's port
  */
 public record ProcessEvent(
     long id,
@@ -19,7 +21,8 @@ public record ProcessEvent(
     Kind kind,
     String description,
     @Nullable Integer exitCode,
-    String output) {
+    String output,
+    @Nullable Long portClosedMillis) {
 
   /** What happened. Only {@link #EXITED} is journaled for a process that is not a node. */
   public enum Kind {

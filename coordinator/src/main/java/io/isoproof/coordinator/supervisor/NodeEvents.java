@@ -11,7 +11,11 @@ import java.util.Set;
 /** Decides what an entry of a node's journal means for its timeline and for {@code node-exits}. */
 final class NodeEvents {
   /** The fields of a {@code NodeChanged} with the same names. */
-  record Meaning(NodeState state, String reason, boolean failed) {}
+  record Meaning(NodeState state, String reason, boolean failed, boolean stopUnobserved) {
+    Meaning(NodeState state, String reason, boolean failed) {
+      this(state, reason, failed, false);
+    }
+  }
 
   /** 128 plus the number of SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE or SIGSEGV. */
   private static final Set<Integer> PROGRAM_ERROR_EXIT_CODES = Set.of(132, 133, 134, 135, 136, 139);
@@ -29,6 +33,7 @@ final class NodeEvents {
       ProcessEvent event,
       long elapsedMillis,
       Optional<NodeState> previousState,
+      FailedStartReviewer.Progress startProgress,
       DatabaseAccess database) {
     String text = event.description();
     int exitCode = requireNonNullElse(event.exitCode(), -1);
@@ -40,10 +45,8 @@ final class NodeEvents {
           case STOPPED -> new Meaning(NodeState.STOPPED, text, false);
           case EXITED -> new Meaning(NodeState.EXITED, text, true);
           case START_FAILED ->
-              new Meaning(
-                  NodeState.EXITED,
-                  "was starting and " + text,
-                  PROGRAM_ERROR_EXIT_CODES.contains(exitCode));
+              interpretFailedStart(
+                  text, PROGRAM_ERROR_EXIT_CODES.contains(exitCode), startProgress);
           case SERVER_EXITED ->
               new Meaning(
                   NodeState.EXITED,
@@ -51,12 +54,29 @@ final class NodeEvents {
                   elapsedMillis > SERVER_EXIT_DELAY_MILLIS);
           case STOP_FAILED -> new Meaning(stoppedState, "was asked to stop and " + text, true);
           case STOP_TIMED_OUT -> new Meaning(stoppedState, text, true);
-          case STOP_UNOBSERVED -> new Meaning(stoppedState, text, false);
+          case STOP_UNOBSERVED -> new Meaning(stoppedState, text, false, true);
         };
     boolean declaredNormal =
-        meaning.failed()
+        (meaning.failed() || meaning.stopUnobserved())
+            && event.kind() != ProcessEvent.Kind.STOP_UNOBSERVED
             && event.kind() != ProcessEvent.Kind.STOP_TIMED_OUT
             && database.isNormalExit(node, exitCode, event.output());
     return declaredNormal ? new Meaning(meaning.state(), meaning.reason(), false) : meaning;
+  }
+
+  private static Meaning interpretFailedStart(
+      String text, boolean isProgramError, FailedStartReviewer.Progress progress) {
+    return switch (progress) {
+      case STARTING -> new Meaning(NodeState.EXITED, "was starting and " + text, isProgramError);
+      case COMMITTED ->
+          new Meaning(
+              NodeState.EXITED, "committed a transaction after its restart and " + text, true);
+      case UNCHECKED ->
+          new Meaning(
+              NodeState.EXITED,
+              "could not be checked for readiness after its restart and " + text,
+              isProgramError,
+              !isProgramError);
+    };
   }
 }

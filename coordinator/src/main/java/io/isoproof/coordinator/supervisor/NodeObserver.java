@@ -8,6 +8,7 @@ import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.FailedStartReviewer.Progress;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeState;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,7 @@ final class NodeObserver {
   private final LongSupplier elapsedMillis;
   private final long inheritedElapsedMillis;
   private final JournalReader journal;
+  private final FailedStartReviewer startReviewer;
   private final Map<String, Observation> observationsByNode = new LinkedHashMap<>();
   private final Map<String, List<Observation>> observationsByAgent = new HashMap<>();
 
@@ -100,6 +103,7 @@ final class NodeObserver {
             ? 0
             : predecessorLog.getSamples().getLast().elapsedMillis();
     journal = new JournalReader(context.log());
+    startReviewer = new FailedStartReviewer(context.getClockMillis());
     finished = !context.log().canWorkersRecord();
     stopping = predecessorLog.hasFinalStopStarted();
     for (Placement.Location location : context.getPlacement().nodes()) {
@@ -131,12 +135,23 @@ final class NodeObserver {
     return timeline;
   }
 
+  /** Notes that the readiness checks of {@code nodes} cannot succeed now. Call it periodically. */
+  void recordBlockedChecks(Collection<String> nodes) {
+    startReviewer.recordBlockedChecks(nodes, context.getClockMillis());
+  }
+
+  /** Returns whether the node must not start before its last exit has been logged. */
+  boolean isExitPending(String node) {
+    return !finished && startReviewer.isReviewPending(node);
+  }
+
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
+    long agentMillis = report.clockMillis() + agent.getReportAgeMillis();
+    startReviewer.addStatuses(report.workerStatuses(), context.getClockMillis() - agentMillis);
     // A successor cannot date an event before it has resumed the clock. The agent repeats it.
     if (finished || elapsedMillis.getAsLong() < inheritedElapsedMillis) {
       return;
     }
-    long agentMillis = report.clockMillis() + agent.getReportAgeMillis();
     for (Observation observation : observationsByAgent.getOrDefault(agent.getName(), List.of())) {
       ProcessStatus process =
           report.status().processes().stream()
@@ -150,14 +165,9 @@ final class NodeObserver {
         }
         continue;
       }
-      for (ProcessEvent event : process.events()) {
-        if (!(stopping && event.kind() == ProcessEvent.Kind.STOPPED && event.timeKnown())) {
-          journal.logEvent(
-              agent, process.name(), event, () -> applyEvent(observation, event, agentMillis));
-        }
-      }
+      boolean isJournalLogged = logEvents(agent, observation, process.events(), agentMillis);
       observation.reportRunningMillis = context.loop().getRunningMillis();
-      if (agent.getReportAgeMillis() > MAX_REPORT_AGE_MILLIS) {
+      if (!isJournalLogged || agent.getReportAgeMillis() > MAX_REPORT_AGE_MILLIS) {
         continue;
       }
       observation.seenElapsedMillis = elapsedMillis.getAsLong();
@@ -185,6 +195,57 @@ final class NodeObserver {
     }
   }
 
+  /** Returns false if an event and its successors wait for a later report. */
+  private boolean logEvents(
+      AgentSession agent, Observation observation, List<ProcessEvent> events, long agentMillis) {
+    for (ProcessEvent event : events) {
+      if (stopping && event.kind() == ProcessEvent.Kind.STOPPED && event.timeKnown()) {
+        continue;
+      }
+      Progress progress = reviewStart(agent, observation, event, agentMillis).orElse(null);
+      if (progress == null) {
+        return false;
+      }
+      journal.logEvent(
+          agent,
+          observation.node,
+          event,
+          () -> applyEvent(observation, event, progress, agentMillis));
+    }
+    return true;
+  }
+
+  /** Returns empty while the review of a failed restart awaits evidence. */
+  private Optional<Progress> reviewStart(
+      AgentSession agent, Observation observation, ProcessEvent event, long agentMillis) {
+    if (event.kind() != ProcessEvent.Kind.START_FAILED
+        || !timeline.hasBeenUp(observation.node)
+        || elapsedMillis.getAsLong() == 0
+        || journal.hasLogged(agent, observation.node, event)
+        || interpretEvent(observation, event, Progress.STARTING, agentMillis).failed()
+        || !interpretEvent(observation, event, Progress.COMMITTED, agentMillis).failed()) {
+      return Optional.of(Progress.STARTING);
+    }
+    long nowMillis = context.getClockMillis();
+    return startReviewer.reviewExit(
+        observation.node,
+        event,
+        nowMillis - agentMillis,
+        nowMillis,
+        context.fleet().getReportDelayMillis());
+  }
+
+  private NodeEvents.Meaning interpretEvent(
+      Observation observation, ProcessEvent event, Progress startProgress, long agentMillis) {
+    return NodeEvents.interpretEvent(
+        observation.node,
+        event,
+        computeEventMillis(observation, event, agentMillis),
+        timeline.findObservedState(observation.node),
+        startProgress,
+        context.database());
+  }
+
   /** An event's time is its age on the agent's clock, and lies between two reports. */
   private long computeEventMillis(Observation observation, ProcessEvent event, long agentMillis) {
     long ageMillis = agentMillis - event.id();
@@ -202,15 +263,11 @@ final class NodeObserver {
     return Math.max(eventMillis, Math.min(unpausedMillis, inheritedElapsedMillis));
   }
 
-  private NodeChanged applyEvent(Observation observation, ProcessEvent event, long agentMillis) {
+  private NodeChanged applyEvent(
+      Observation observation, ProcessEvent event, Progress startProgress, long agentMillis) {
+    startReviewer.recordEvent(observation.node, event, context.getClockMillis() - agentMillis);
     long eventMillis = computeEventMillis(observation, event, agentMillis);
-    NodeEvents.Meaning meaning =
-        NodeEvents.interpretEvent(
-            observation.node,
-            event,
-            eventMillis,
-            timeline.findObservedState(observation.node),
-            context.database());
+    NodeEvents.Meaning meaning = interpretEvent(observation, event, startProgress, agentMillis);
     NodeChanged change =
         new NodeChanged(
             context.getWallTimeMillis(),
@@ -222,7 +279,7 @@ final class NodeObserver {
             context.database().redactSecrets(meaning.reason()),
             meaning.failed(),
             false,
-            event.kind() == ProcessEvent.Kind.STOP_UNOBSERVED,
+            meaning.stopUnobserved(),
             null);
     if (timeline.addChange(change)) {
       printChange(change);
@@ -254,6 +311,7 @@ final class NodeObserver {
                         || context.fleet().findConnectedAgent(observation.agent).isEmpty())
             .toList();
     silent.forEach(this::logSilence);
+    recordBlockedChecks(silent.stream().map(observation -> observation.node).toList());
     if (silent.size() == observationsByNode.size()
         && silent.stream().noneMatch(observation -> observation.awaitsReport)) {
       isolatedRunningMillis = context.loop().getRunningMillis();

@@ -13,6 +13,7 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.transport.RequestFailedException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,11 @@ public final class NodeSupervisor {
 
   public NodeTimeline getTimeline() {
     return observer.getTimeline();
+  }
+
+  /** Notes that a fault cuts {@code nodes} from readiness checks now. Call it periodically. */
+  void recordBlockedChecks(Collection<String> nodes) {
+    observer.recordBlockedChecks(nodes);
   }
 
   public boolean hasFinalStopStarted() {
@@ -271,7 +277,10 @@ public final class NodeSupervisor {
         return;
       }
       startingPid = 0;
-      if (!finalStopStarted && agent.needsStart(name) && startThrottle.tryAcquire()) {
+      if (!finalStopStarted
+          && agent.needsStart(name)
+          && !observer.isExitPending(name)
+          && startThrottle.tryAcquire()) {
         observer.recordStartRequest(name);
         agent.startProcess(
             new AgentRequest.StartNode(name, getTimeline().hasBeenUp(name)), this::handleRefusal);

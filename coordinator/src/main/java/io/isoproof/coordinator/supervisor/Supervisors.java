@@ -41,6 +41,11 @@ public record Supervisors(
             nodes,
             recorders,
             () -> locateMovableProcesses(workers, checker));
+    context
+        .loop()
+        .addPeriodicTask(
+            RunContext.RECONCILE_PERIOD,
+            () -> nodes.recordBlockedChecks(faults.getFaultLog().listNodesCutFromClients()));
     var logs = new LogMonitor(context, predecessorLog);
     context
         .loop()

@@ -45,6 +45,7 @@ record RandomTest(
     boolean pinsReads = simulator.drawBoolean(0.75);
     run.hasCrashPatterns = simulator.drawBoolean(0.7);
     run.transactionWeight = simulator.drawBoolean(0.5) ? 1 : SimulatedWorker.TRANSACTIONS_PER_TICK;
+    run.restartExit = variation.restartExit();
     run.failsPartitions = simulator.drawBoolean(0.03);
     if (simulator.drawBoolean(0.5)) {
       run.recentKeyCount = simulator.drawInteger(1, 12);
@@ -83,6 +84,11 @@ record RandomTest(
         .map(
             defect ->
                 hasReplica() || !REPLICA_DEFECTS.contains(defect) ? defect : DatabaseDefect.NONE)
+        .map(
+            defect ->
+                defect == DatabaseDefect.NONE && variation.restartExit() == RestartExit.AT_FIRST_COMMIT
+                    ? DatabaseDefect.NODE_EXIT
+                    : defect)
         .limit(clusterCount)
         .toList();
   }

@@ -10,10 +10,11 @@ import java.util.random.RandomGenerator;
  * @param nodeCount the nodes of each cluster
  * @param hasUnreadableKeys whether the sweep's reads of some keys may fail
  * @param isLong whether the run outlasts the time for which a skipped fault leaves the plan
+ * @param restartExit how the last node of each cluster exits after its first restart
  */
-record ScheduleVariation(int nodeCount, boolean hasUnreadableKeys, boolean isLong) {
+record ScheduleVariation(int nodeCount, boolean hasUnreadableKeys, boolean isLong, RestartExit restartExit) {
   static final ScheduleVariation NONE =
-      new ScheduleVariation(SimulatedDatabase.NODE_COUNT, false, false);
+      new ScheduleVariation(SimulatedDatabase.NODE_COUNT, false, false, RestartExit.NONE);
 
   private static final List<Integer> OTHER_NODE_COUNTS = List.of(1, 2, 4, 5);
 
@@ -23,6 +24,7 @@ record ScheduleVariation(int nodeCount, boolean hasUnreadableKeys, boolean isLon
             ? OTHER_NODE_COUNTS.get(random.nextInt(OTHER_NODE_COUNTS.size()))
             : NONE.nodeCount(),
         random.nextDouble() < 0.08,
-        random.nextDouble() < 0.01);
+        random.nextDouble() < 0.01,
+        random.nextDouble() < 0.3 ? RestartExit.values()[random.nextInt(1, RestartExit.values().length)] : RestartExit.NONE);
   }
 }

@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.simulation;
 
+import io.isoproof.run.log.RunPhase;
 import java.time.Duration;
 
 /** One incarnation of a database node. Even its readiness check needs a quorum. */
@@ -16,6 +17,7 @@ final class SimulatedNode extends SimulatedProcess {
   private long checkedMillis = Long.MAX_VALUE;
   private final SimulatedRun run;
   private final long recoveredMillis;
+  private final RestartExit restartExit;
 
   SimulatedNode(
       SimulatedMachine machine,
@@ -28,6 +30,12 @@ final class SimulatedNode extends SimulatedProcess {
     this.database = database;
     index = parseIndex(name);
     recoveredMillis = simulator.getNowMillis() + recoveryMillis;
+    boolean isFirstRestart =
+        index == database.defectiveNodeIndex
+            && database.getNode(index) != null
+            && run.getPhase() == RunPhase.RUNNING
+            && !database.hasNodeExited;
+    restartExit = isFirstRestart ? run.restartExit : RestartExit.NONE;
   }
 
   static int parseIndex(String nodeName) {
@@ -43,7 +51,32 @@ final class SimulatedNode extends SimulatedProcess {
       database.hasNodeExited = true;
       exitProcess(1);
     }
+    if (failsInRecovery() && simulator.getNowMillis() >= recoveredMillis) {
+      database.hasNodeExited = true;
+      exitProcess(1);
+    }
     database.copyLog(this);
+  }
+
+  private boolean failsInRecovery() {
+    return database.defect == DatabaseDefect.NONE
+        && (restartExit == RestartExit.BEFORE_LISTENING || restartExit == RestartExit.WHILE_LISTENING);
+  }
+
+  /** Notes that a transaction of the workload has committed through this node. */
+  void observeCommit() {
+    if (restartExit == RestartExit.AT_FIRST_COMMIT && hasDefect(DatabaseDefect.NODE_EXIT)) {
+      database.markDefect();
+      database.defectDelayMillis = simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING);
+      database.hasNodeExited = true;
+      exitProcess(PANIC_EXIT_CODE);
+    }
+  }
+
+  boolean isListening() {
+    return failsInRecovery()
+        ? restartExit == RestartExit.WHILE_LISTENING
+        : !broken && simulator.getNowMillis() >= recoveredMillis;
   }
 
   @Override
@@ -87,7 +120,7 @@ final class SimulatedNode extends SimulatedProcess {
   }
 
   boolean isServing() {
-    return isRunning() && !broken && simulator.getNowMillis() >= recoveredMillis;
+    return isRunning() && !broken && !failsInRecovery() && simulator.getNowMillis() >= recoveredMillis;
   }
 
   /** Returns whether this node replicates with {@code peer}, which may be null or this node. */

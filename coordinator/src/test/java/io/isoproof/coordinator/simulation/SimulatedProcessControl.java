@@ -201,6 +201,11 @@ final class SimulatedProcessControl implements ProcessControl {
   }
 
   @Override
+  public boolean isPortClosed() {
+    return isAlive() && !((SimulatedNode) process).isListening();
+  }
+
+  @Override
   public void markReady() {}
 
   @Override

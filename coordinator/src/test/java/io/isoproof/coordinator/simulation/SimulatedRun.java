@@ -110,6 +110,8 @@ final class SimulatedRun {
   /** Whether the plugin declares log lines that show a crash. */
   boolean hasCrashPatterns;
 
+  RestartExit restartExit = RestartExit.NONE;
+
   /** Whether every agent finds that its firewall rules cut nothing. */
   boolean failsPartitions;
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param reason a predicate whose subject is the node, such as "exited with code 139"
  * @param failed whether the node ended as no correct one does
  * @param dataLost whether the node's directory is not this run's, so that it stays down
- * @param stopUnobserved whether a requested stop ended, and its agent could not learn how
+ * @param stopUnobserved whether the server ended, and the evidence for {@code failed} is missing
  * @param agentClockMillis for {@link NodeState#UNOBSERVED}, the time of {@code elapsedMillis} on
  *     the clock of the agent's journal. Null if that is unknown, and for other states.
  */

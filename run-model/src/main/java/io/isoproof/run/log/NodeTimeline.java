@@ -140,7 +140,7 @@ public final class NodeTimeline {
     return listChanges(NodeChanged::failed);
   }
 
-  /** Returns the requested stops whose result is not known, by their time. */
+  /** Returns the stops and exits that may or may not be failures, by their time. */
   public List<NodeChanged> listUnobservedStops() {
     return listChanges(NodeChanged::stopUnobserved);
   }

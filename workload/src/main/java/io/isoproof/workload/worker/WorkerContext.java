@@ -3,9 +3,12 @@ package io.isoproof.workload.worker;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.SweepKind;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.workload.DatabaseHandles;
+import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.SecretRedactor;
 import io.isoproof.workload.WorkerConfiguration;
 import io.isoproof.workload.WorkerParameters;
@@ -13,7 +16,11 @@ import io.isoproof.workload.generator.KeySpace;
 import io.isoproof.workload.generator.TransactionGenerator;
 import io.isoproof.workload.generator.UniqueNumbers;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** What the workers of one process share. Every member is thread-safe. */
@@ -30,6 +37,7 @@ final class WorkerContext {
   final Watchdog watchdog;
   final WorkerMetrics metrics = new WorkerMetrics();
   private final AtomicLongArray processCounts;
+  private final Map<String, NodeCommits> commitsByNode = new ConcurrentHashMap<>();
 
   WorkerContext(
       WorkerConfiguration configuration,
@@ -67,6 +75,20 @@ final class WorkerContext {
   void recordCompletion(Invocation invocation, Completion completion) {
     log.addCompletion(invocation, completion);
     metrics.countTransaction(completion.outcome(), completion.timing().latencyMicros());
+    String node = completion.node();
+    if (completion.outcome() == Outcome.OK
+        && invocation.sweepKind == SweepKind.NONE
+        && node != null) {
+      long startMillis =
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime())
+              - TimeUnit.MICROSECONDS.toMillis(completion.timing().latencyMicros());
+      commitsByNode.merge(node, new NodeCommits(node, startMillis), NodeCommits::mergeCommits);
+    }
+  }
+
+  /** Returns the commits since the previous call. Calls must not overlap. */
+  List<NodeCommits> takeNodeCommits() {
+    return List.copyOf(commitsByNode.keySet()).stream().map(commitsByNode::remove).toList();
   }
 
   /** Returns a generator that depends only on the run's seed and on {@code processId}. */

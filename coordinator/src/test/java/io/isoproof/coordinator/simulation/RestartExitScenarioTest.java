@@ -1,0 +1,103 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.run.outcome.RunOutcome.Kind;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.PartitionShape;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Simulated runs in which a restarted server exits before it is marked ready. */
+class RestartExitScenarioTest extends SweepScenario {
+  private static final List<String> TARGETS = List.of(SimulatedDatabase.DEFECTIVE_NODE_NAME);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 700, 4_000})
+  void exitAfterACommitFails(int recoveryMillis) {
+    startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
+    run.database.recoveryMillis = recoveryMillis;
+
+    awaitExit(Kind.UNHEALTHY, "committed a transaction after its restart");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BEFORE_LISTENING, false",
+    "BEFORE_LISTENING, true",
+    "WHILE_LISTENING, false",
+    "WHILE_LISTENING, true"
+  })
+  void exitInRecoveryPasses(RestartExit restartExit, boolean hidesFailover) {
+    startCrash(DatabaseDefect.NONE, restartExit);
+    run.database.hidesFailover = hidesFailover;
+
+    awaitExit(Kind.VALID, "was starting");
+  }
+
+  @Test
+  void exitOfAListeningServerInAClientsPartitionIsNotChecked() {
+    startCrash(DatabaseDefect.NONE, RestartExit.WHILE_LISTENING, createClientsPartition(10_000));
+
+    awaitExit(Kind.UNKNOWN, "could not be checked for readiness");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BEFORE_LISTENING, 10000", "WHILE_LISTENING, 2000"})
+  void clientsPartitionThatHidesNoReadinessPasses(RestartExit restartExit, int partitionMillis) {
+    startCrash(DatabaseDefect.NONE, restartExit, createClientsPartition(partitionMillis));
+
+    awaitExit(Kind.VALID, "was starting");
+  }
+
+  @Test
+  void exitOfAListeningServerWithoutItsAgentsReportsIsNotChecked() {
+    startCrash(DatabaseDefect.NONE, RestartExit.WHILE_LISTENING);
+    runWhen(
+        () -> run.database.getNode(2) != null && !run.database.getNode(2).isServing()
+            && run.database.getNode(2).isAlive() && run.database.getNode(2).isListening(),
+        () -> {
+          SimulatedAgent agent = run.database.getNode(2).machine.getAgent();
+          agent.isolated = true;
+          simulator.scheduleAction(7_000, () -> agent.isolated = false);
+        });
+
+    awaitExit(Kind.UNKNOWN, "could not be checked for readiness");
+  }
+
+  /** The node is down from 5 s to 7 s, and then recovers for 5 s. */
+  private void startCrash(DatabaseDefect defect, RestartExit restartExit, ScheduledFault... otherFaults) {
+    var crash =
+        new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.ONE)
+            .withTargets(TargetSelector.NAMED, TARGETS);
+    List<ScheduledFault> faults =
+        Stream.concat(Stream.of(new ScheduledFault(5_000, 2_000, crash)), Stream.of(otherFaults)).toList();
+    startRun(new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, faults), defect);
+    run.restartExit = restartExit;
+    run.database.defectDelayMillis = Integer.MAX_VALUE;
+    run.database.recoveryMillis = 5_000;
+  }
+
+  private static ScheduledFault createClientsPartition(int durationMillis) {
+    return new ScheduledFault(
+        6_000,
+        durationMillis,
+        new FaultSpecification(
+            FaultKind.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED, TARGETS, PartitionShape.CLIENTS, 0, 0, 0));
+  }
+
+  private void awaitExit(Kind expectedKind, String expectedReason) {
+    awaitOutcome(expectedKind);
+    assertThat(run.readLog().getProcessExits()).singleElement().asString().contains(expectedReason);
+  }
+}
