@@ -86,7 +86,7 @@ final class SimulatedAgent extends SimulatedProcess implements AgentHost {
 
   @Override
   public long getClockMillis() {
-    return simulator.getNowMillis() + machine.name.hashCode();
+    return machine.getClockMillis();
   }
 
   @Override

@@ -102,6 +102,11 @@ final class SimulatedMachine {
     return processes.stream().filter(SimulatedProcess::isAlive).toList();
   }
 
+  /** Returns the monotonic clock of the machine's agent and worker processes. */
+  long getClockMillis() {
+    return fleet.simulator.getNowMillis() + name.hashCode();
+  }
+
   SimulatedAgent getAgent() {
     return agent;
   }

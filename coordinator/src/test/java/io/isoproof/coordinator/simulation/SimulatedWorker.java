@@ -1,5 +1,8 @@
 package io.isoproof.coordinator.simulation;
 
+import java.util.Map;
+import java.util.TreeMap;
+import io.isoproof.workload.NodeCommits;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
@@ -51,6 +54,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private final Consumer<Object> output;
   private final List<ActivityRecorded> unrecordedActivities = new ArrayList<>();
   private final CommitSpans commitSpans = new CommitSpans();
+  private final Map<String, NodeCommits> commitsByNode = new TreeMap<>();
   private ActivityTracker activityTracker;
   private Long markerKey;
   private WorkerRequest task;
@@ -125,7 +129,7 @@ final class SimulatedWorker extends SimulatedProcess {
       stopping = false;
       if (request instanceof WorkerRequest.Start start) {
         markerKey = start.markerKey();
-        activityTracker = new ActivityTracker(start, simulator.getNowMillis(), commitSpans);
+        activityTracker = new ActivityTracker(start, machine.getClockMillis(), commitSpans);
       }
     }
     hasReceivedRequest = true;
@@ -220,13 +224,31 @@ final class SimulatedWorker extends SimulatedProcess {
     recordTransaction(reply, SweepKind.NONE);
     if (reply.outcome() == Outcome.OK) {
       workloadOkCount += run.transactionWeight;
-      commitSpans.addCommit(simulator.getNowMillis());
+      recordNodeCommits();
+      commitSpans.addCommit(machine.getClockMillis());
       run.observer.observePlanCommit(
-          this, activityTracker.computeWorkloadMillis(simulator.getNowMillis()));
+          this, activityTracker.computeWorkloadMillis(machine.getClockMillis()));
       readOkCount += operations.stream().anyMatch(MicroOperation.Read.class::isInstance) ? 1 : 0;
     }
     run.observeTransaction(database, reply.outcome() == Outcome.OK);
     return null;
+  }
+
+  /** The process has a client for each node, which forwards its transactions to the primary. */
+  private void recordNodeCommits() {
+    for (int index = 0; index < database.nodeCount; index++) {
+      SimulatedNode node = database.getNode(index);
+      boolean serves = canReach(node) && node.isServing() && database.hasQuorum(index);
+      if (serves || (node != null && database.hidesFailover)) {
+        commitsByNode.merge(
+            node.name,
+            new NodeCommits(node.name, machine.getClockMillis()),
+            NodeCommits::mergeCommits);
+      }
+      if (serves) {
+        node.observeCommit();
+      }
+    }
   }
 
   MicroOperation generateAppend() {
@@ -286,12 +308,12 @@ final class SimulatedWorker extends SimulatedProcess {
             stalled,
             /* majorityReplied= */ throttled || !stalled,
             workloadOkCount,
-            simulator.getNowMillis(),
+            machine.getClockMillis(),
             activityTracker == null
                 ? 0
-                : activityTracker.computeWorkloadMillis(simulator.getNowMillis()),
+                : activityTracker.computeWorkloadMillis(machine.getClockMillis()),
             hasReceivedRequest,
-            batchCount);
+            batchCount, List.copyOf(commitsByNode.values()));
     if (activityTracker != null) {
       stopping |= activityTracker.isOverdue(status);
       activityTracker
@@ -299,6 +321,7 @@ final class SimulatedWorker extends SimulatedProcess {
           .ifPresent(
               activity -> unrecordedActivities.add(new ActivityRecorded(streamId, activity)));
     }
+    commitsByNode.clear();
     output.accept(status);
   }
 }

@@ -1,5 +1,7 @@
 package io.isoproof.workload.worker;
 
+import io.isoproof.workload.NodeCommits;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,6 +64,7 @@ class WorkerProcessTest {
 
   private final FakePlugin plugin = new FakePlugin();
   private final FakeStreamWriter writer = new FakeStreamWriter();
+  private final List<NodeCommits> nodeCommits = new CopyOnWriteArrayList<>();
   private WorkerRequest.Start startRequest = new WorkerRequest.Start(0);
   private volatile WorkerStatus lastStatus;
   private volatile TaskResult lastResult;
@@ -120,6 +123,19 @@ class WorkerProcessTest {
         .map(operation -> ((Read) operation).values().size())
         .contains(MicroOperation.Read.MAX_ELEMENT_COUNT);
     assertThat(writer.getCompletions()).allMatch(completion -> completion.outcome() == Outcome.OK);
+  }
+
+  @Test
+  void statusHasTheCommitTimesOfEachNodeOnTheMonotonicClock() throws Exception {
+    long startMillis = System.nanoTime() / 1_000_000;
+    startWorkload(2, 200);
+    waitUntil(() -> nodeCommits.stream().map(NodeCommits::node).distinct().count() == NODES.size());
+
+    assertThat(nodeCommits)
+        .allSatisfy(
+            commits ->
+                assertThat(commits.lastStartMillis())
+                    .isBetween(Math.max(startMillis, commits.firstStartMillis()), System.nanoTime() / 1_000_000));
   }
 
   @Test
@@ -499,6 +515,7 @@ class WorkerProcessTest {
             status -> {
               lastResult = status.lastResult();
               lastStatus = status;
+              nodeCommits.addAll(status.nodeCommits());
             });
     process.submitRequest(startRequest);
     waitUntil(() -> plugin.transactionCount.get() >= transactionCount);
