@@ -293,6 +293,16 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   }
 
   @Override
+  public boolean isPortClosed() {
+    int port = planner.findNode(name).orElseThrow().port();
+    // The socket table of a process that has exited reads as empty.
+    return ListeningSockets.findTcpSockets(getTree().pid(), candidate -> candidate == port)
+            .linkTargets()
+            .isEmpty()
+        && isAlive();
+  }
+
+  @Override
   public boolean hasRunDirectory() {
     return planner.resolveNodeDirectory(name).belongsToRun();
   }

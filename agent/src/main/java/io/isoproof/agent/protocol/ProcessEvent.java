@@ -23,9 +23,6 @@ public record ProcessEvent(
     @Nullable Integer exitCode,
     String output,
     @Nullable Long portClosedMillis) {
-  public ProcessEvent(long id, boolean timeKnown, Kind kind, String description, @Nullable Integer exitCode, String output) {
-    this(id, timeKnown, kind, description, exitCode, output, null);
-  }
 
   /** What happened. Only {@link #EXITED} is journaled for a process that is not a node. */
   public enum Kind {

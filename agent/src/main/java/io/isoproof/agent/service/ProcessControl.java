@@ -62,6 +62,11 @@ public interface ProcessControl {
    */
   void markReady() throws IOException;
 
+  /** Returns whether the node runs, and nothing listens on its port. */
+  default boolean isPortClosed() {
+    return isAlive();
+  }
+
   /** Returns whether the node's directory is still the one of the last {@link #markReady}. */
   boolean hasRunDirectory();
 

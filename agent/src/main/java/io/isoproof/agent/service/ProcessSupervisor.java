@@ -128,6 +128,7 @@ final class ProcessSupervisor {
   /** Records exits and restarts recorders. Returns whether any process needed that. */
   boolean superviseProcesses() {
     listProcesses().forEach(SupervisedProcess::retryRecordWrite);
+    listProcesses().forEach(SupervisedProcess::pollPort);
     List<SupervisedProcess> exited =
         listProcesses().stream().filter(SupervisedProcess::needsSupervision).toList();
     for (SupervisedProcess process : exited) {

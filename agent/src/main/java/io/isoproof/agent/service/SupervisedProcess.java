@@ -36,6 +36,7 @@ final class SupervisedProcess {
   private final Runnable onEvent;
   private volatile @Nullable ProcessRecord current;
   private volatile long lastLaunchMillis;
+  private volatile PortObserver portObserver;
 
   /** Whether the last write of the record failed. */
   private volatile boolean storedRecordIsStale;
@@ -57,6 +58,7 @@ final class SupervisedProcess {
     this.onEvent = onEvent;
     startInterrupted = control.hasInterruptedStart();
     lastLaunchMillis = clockMillis.getAsLong() - MIN_RESTART_INTERVAL.toMillis();
+    portObserver = new PortObserver(clockMillis, control::isPortClosed);
   }
 
   /**
@@ -143,7 +145,22 @@ final class SupervisedProcess {
   private void launchProcess(ProcessRecord launched) throws IOException {
     lastLaunchMillis = clockMillis.getAsLong();
     control.launchProcess(
-        launched.request(), current == null, () -> updateRecord(launched.withReadiness(false)));
+        launched.request(), current == null, () -> {
+          portObserver = new PortObserver(clockMillis, control::isPortClosed);
+          updateRecord(launched.withReadiness(false));
+        });
+  }
+
+  /** Call it periodically. Never waits for a transition. */
+  void pollPort() {
+    ProcessRecord process = getRecord();
+    if (process.request() instanceof StartNode node
+        && node.hasData()
+        && process.expectsProcess()
+        && !process.ready()
+        && !startInterrupted) {
+      portObserver.pollPort();
+    }
   }
 
   private long getMillisSinceLaunch() {
@@ -182,7 +199,7 @@ final class SupervisedProcess {
     }
     lastEventId = Math.max(lastEventId + 1, clockMillis.getAsLong());
     return process.withEvent(
-        new ProcessEvent(lastEventId, !adopting, kind, description, exitCode, output));
+        new ProcessEvent(lastEventId, !adopting, kind, description, exitCode, output, kind == Kind.START_FAILED ? portObserver.getClosedMillis() : null));
   }
 
   /** Changes the state even if the disk is full, because healing and sealing must go on. */
