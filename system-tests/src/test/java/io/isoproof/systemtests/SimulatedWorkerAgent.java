@@ -160,7 +160,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               0,
               0,
               false,
-              0, List.of());
+              0,
+              List.of());
       sendRequest(
           connection,
           new CoordinatorRequest.Report(

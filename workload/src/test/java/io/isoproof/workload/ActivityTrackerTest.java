@@ -38,7 +38,8 @@ class ActivityTrackerTest {
             second * 1000L,
             0,
             true,
-            0, List.of());
+            0,
+            List.of());
     tracker
         .addStatus(status, okCount - appendOkCount)
         .ifPresent(activity -> records.add(WorkerActivity.decodeJson(activity.encodeJson())));

@@ -145,7 +145,9 @@ final class SupervisedProcess {
   private void launchProcess(ProcessRecord launched) throws IOException {
     lastLaunchMillis = clockMillis.getAsLong();
     control.launchProcess(
-        launched.request(), current == null, () -> {
+        launched.request(),
+        current == null,
+        () -> {
           portObserver = new PortObserver(clockMillis, control::isPortClosed);
           updateRecord(launched.withReadiness(false));
         });
@@ -199,7 +201,14 @@ final class SupervisedProcess {
     }
     lastEventId = Math.max(lastEventId + 1, clockMillis.getAsLong());
     return process.withEvent(
-        new ProcessEvent(lastEventId, !adopting, kind, description, exitCode, output, kind == Kind.START_FAILED ? portObserver.getClosedMillis() : null));
+        new ProcessEvent(
+            lastEventId,
+            !adopting,
+            kind,
+            description,
+            exitCode,
+            output,
+            kind == Kind.START_FAILED ? portObserver.getClosedMillis() : null));
   }
 
   /** Changes the state even if the disk is full, because healing and sealing must go on. */

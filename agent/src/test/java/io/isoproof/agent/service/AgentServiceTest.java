@@ -230,7 +230,8 @@ class AgentServiceTest {
     assertThat(listEventKinds()).containsExactly(Kind.READY, Kind.EXITED);
     ProcessEvent exit = getNodeStatus().events().getLast();
     assertThat(exit)
-        .isEqualTo(new ProcessEvent(1_000, true, Kind.EXITED, "exited with code 139", 139, "", null));
+        .isEqualTo(
+            new ProcessEvent(1_000, true, Kind.EXITED, "exited with code 139", 139, "", null));
 
     service.handleRequest(openRun("first", 2), new AgentRequest.AcknowledgeEvent("n1", exit.id()));
     assertThat(listEventKinds()).containsExactly(Kind.READY);

@@ -86,7 +86,8 @@ record RandomTest(
                 hasReplica() || !REPLICA_DEFECTS.contains(defect) ? defect : DatabaseDefect.NONE)
         .map(
             defect ->
-                defect == DatabaseDefect.NONE && variation.restartExit() == RestartExit.AT_FIRST_COMMIT
+                defect == DatabaseDefect.NONE
+                        && variation.restartExit() == RestartExit.AT_FIRST_COMMIT
                     ? DatabaseDefect.NODE_EXIT
                     : defect)
         .limit(clusterCount)

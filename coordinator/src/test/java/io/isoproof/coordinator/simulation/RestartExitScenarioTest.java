@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
@@ -63,9 +64,9 @@ class RestartExitScenarioTest extends SweepScenario {
   @Test
   void exitOfAListeningServerWithoutItsAgentsReportsIsNotChecked() {
     startCrash(DatabaseDefect.NONE, RestartExit.WHILE_LISTENING);
-    runWhen(
-        () -> run.database.getNode(2) != null && !run.database.getNode(2).isServing()
-            && run.database.getNode(2).isAlive() && run.database.getNode(2).isListening(),
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        7_500,
         () -> {
           SimulatedAgent agent = run.database.getNode(2).machine.getAgent();
           agent.isolated = true;
@@ -76,12 +77,14 @@ class RestartExitScenarioTest extends SweepScenario {
   }
 
   /** The node is down from 5 s to 7 s, and then recovers for 5 s. */
-  private void startCrash(DatabaseDefect defect, RestartExit restartExit, ScheduledFault... otherFaults) {
+  private void startCrash(
+      DatabaseDefect defect, RestartExit restartExit, ScheduledFault... otherFaults) {
     var crash =
         new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.ONE)
             .withTargets(TargetSelector.NAMED, TARGETS);
     List<ScheduledFault> faults =
-        Stream.concat(Stream.of(new ScheduledFault(5_000, 2_000, crash)), Stream.of(otherFaults)).toList();
+        Stream.concat(Stream.of(new ScheduledFault(5_000, 2_000, crash)), Stream.of(otherFaults))
+            .toList();
     startRun(new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, faults), defect);
     run.restartExit = restartExit;
     run.database.defectDelayMillis = Integer.MAX_VALUE;
@@ -93,7 +96,14 @@ class RestartExitScenarioTest extends SweepScenario {
         6_000,
         durationMillis,
         new FaultSpecification(
-            FaultKind.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED, TARGETS, PartitionShape.CLIENTS, 0, 0, 0));
+            FaultKind.PARTITION,
+            TargetRole.DATABASE,
+            TargetSelector.NAMED,
+            TARGETS,
+            PartitionShape.CLIENTS,
+            0,
+            0,
+            0));
   }
 
   private void awaitExit(Kind expectedKind, String expectedReason) {

@@ -12,7 +12,8 @@ import java.util.random.RandomGenerator;
  * @param isLong whether the run outlasts the time for which a skipped fault leaves the plan
  * @param restartExit how the last node of each cluster exits after its first restart
  */
-record ScheduleVariation(int nodeCount, boolean hasUnreadableKeys, boolean isLong, RestartExit restartExit) {
+record ScheduleVariation(
+    int nodeCount, boolean hasUnreadableKeys, boolean isLong, RestartExit restartExit) {
   static final ScheduleVariation NONE =
       new ScheduleVariation(SimulatedDatabase.NODE_COUNT, false, false, RestartExit.NONE);
 
@@ -25,6 +26,8 @@ record ScheduleVariation(int nodeCount, boolean hasUnreadableKeys, boolean isLon
             : NONE.nodeCount(),
         random.nextDouble() < 0.08,
         random.nextDouble() < 0.01,
-        random.nextDouble() < 0.3 ? RestartExit.values()[random.nextInt(1, RestartExit.values().length)] : RestartExit.NONE);
+        random.nextDouble() < 0.3
+            ? RestartExit.values()[random.nextInt(1, RestartExit.values().length)]
+            : RestartExit.NONE);
   }
 }

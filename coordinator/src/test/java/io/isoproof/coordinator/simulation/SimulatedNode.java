@@ -60,7 +60,8 @@ final class SimulatedNode extends SimulatedProcess {
 
   private boolean failsInRecovery() {
     return database.defect == DatabaseDefect.NONE
-        && (restartExit == RestartExit.BEFORE_LISTENING || restartExit == RestartExit.WHILE_LISTENING);
+        && (restartExit == RestartExit.BEFORE_LISTENING
+            || restartExit == RestartExit.WHILE_LISTENING);
   }
 
   /** Notes that a transaction of the workload has committed through this node. */
@@ -120,7 +121,10 @@ final class SimulatedNode extends SimulatedProcess {
   }
 
   boolean isServing() {
-    return isRunning() && !broken && !failsInRecovery() && simulator.getNowMillis() >= recoveredMillis;
+    return isRunning()
+        && !broken
+        && !failsInRecovery()
+        && simulator.getNowMillis() >= recoveredMillis;
   }
 
   /** Returns whether this node replicates with {@code peer}, which may be null or this node. */

@@ -125,7 +125,8 @@ final class SimulatedProcessControl implements ProcessControl {
       throw new IOException("Broken pipe");
     }
     if (message instanceof WorkerRequest.Start start) {
-      run.observeWorkerStart(start.originClockMillis() - machine.getClockMillis() + run.simulator.getNowMillis());
+      run.observeWorkerStart(
+          start.originClockMillis() - machine.getClockMillis() + run.simulator.getNowMillis());
       run.lastStartLagMillis = start.lagMillis();
     }
     process.receiveMessage(message);

@@ -1,8 +1,5 @@
 package io.isoproof.coordinator.simulation;
 
-import java.util.Map;
-import java.util.TreeMap;
-import io.isoproof.workload.NodeCommits;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
@@ -12,6 +9,7 @@ import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.CommitSpans;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.KeySelection;
+import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
@@ -20,7 +18,9 @@ import io.isoproof.workload.generator.KeySpace;
 import io.isoproof.workload.generator.TransactionGenerator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 
@@ -313,7 +313,8 @@ final class SimulatedWorker extends SimulatedProcess {
                 ? 0
                 : activityTracker.computeWorkloadMillis(machine.getClockMillis()),
             hasReceivedRequest,
-            batchCount, List.copyOf(commitsByNode.values()));
+            batchCount,
+            List.copyOf(commitsByNode.values()));
     if (activityTracker != null) {
       stopping |= activityTracker.isOverdue(status);
       activityTracker

@@ -224,7 +224,8 @@ public final class WorkerProcess implements AutoCloseable {
             clockMillis,
             activityTracker == null ? 0 : activityTracker.computeWorkloadMillis(clockMillis),
             hasReceivedRequest,
-            context.log.getRecordedBatchCount(), context.takeNodeCommits());
+            context.log.getRecordedBatchCount(),
+            context.takeNodeCommits());
     if (activityTracker != null) {
       activityTracker
           .addStatus(status, metrics.getReadOkCount())

@@ -1,7 +1,5 @@
 package io.isoproof.workload.worker;
 
-import io.isoproof.workload.NodeCommits;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +19,7 @@ import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.KeySelection;
+import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.ReadResult.Status;
@@ -40,6 +39,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -135,7 +135,9 @@ class WorkerProcessTest {
         .allSatisfy(
             commits ->
                 assertThat(commits.lastStartMillis())
-                    .isBetween(Math.max(startMillis, commits.firstStartMillis()), System.nanoTime() / 1_000_000));
+                    .isBetween(
+                        Math.max(startMillis, commits.firstStartMillis()),
+                        System.nanoTime() / 1_000_000));
   }
 
   @Test
