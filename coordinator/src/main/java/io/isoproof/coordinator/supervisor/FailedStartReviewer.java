@@ -36,8 +36,11 @@ final class FailedStartReviewer {
    */
   private static final long FAILOVER_WINDOW_MILLIS = 2_000;
 
-  /** A server that has been ready for this long is marked, unless its checks are blocked. */
-  private static final long MARK_DELAY_MILLIS = 2_000;
+  /** A ready server is marked within this time, unless its checks are blocked. */
+  private static final long MARK_DELAY_MILLIS = 1_000;
+
+  /** A port that was open for less time may be due to a late poll of the agent. */
+  private static final long MIN_OPEN_MILLIS = 2_000;
 
   /** How long after an exit a silent worker process is awaited, in a small fleet. */
   private static final long STATUS_TIMEOUT_MILLIS = 4_000;
@@ -117,7 +120,7 @@ final class FailedStartReviewer {
         event.id(),
         exitMillis,
         exitMillis - openMillis,
-        !event.timeKnown() || (wasBlocked && openMillis >= MARK_DELAY_MILLIS));
+        !event.timeKnown() || (wasBlocked && openMillis >= MIN_OPEN_MILLIS));
   }
 
   private boolean hasCommitted(String node, Exit exit) {

@@ -12,12 +12,14 @@ import io.isoproof.coordinator.simulation.RunTruth.Node;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
+import io.isoproof.run.schedule.TargetRole;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -297,7 +299,43 @@ record ExpectedFindings(RunTruth truth) {
         hasUnreadLog
             || isUnobserved
             || (needsAgent && mayBeUnobserved(node))
+            || (health.nodeExits() && mayHideRestartExit(node))
             || (sweeps() && health.convergence() && mayLeaveUnchecked(node)));
+  }
+
+  /** Returns whether the node exited in a restart when its readiness may have been unobservable. */
+  private boolean mayHideRestartExit(Node node) {
+    boolean mayListen = truth.run.restartExit != RestartExit.BEFORE_LISTENING;
+    return node.isDefective()
+        && isRestartExitDisturbed(
+            node.database(),
+            failure ->
+                failure.hidesAgent(node.machine())
+                    || (mayListen && truth.disturbsCoordinator(failure)),
+            mayListen
+                ? Set.of(TargetRole.AGENT, TargetRole.COORDINATOR)
+                : Set.of(TargetRole.AGENT));
+  }
+
+  /** Returns whether a failure or a fault of one of {@code roles} is near an exit in a restart. */
+  private boolean isRestartExitDisturbed(
+      SimulatedDatabase database, Predicate<InjectedFailure> condition, Set<TargetRole> roles) {
+    long startMillis = truth.run.getStartMillis(RunPhase.RUNNING);
+    for (long exitMillis : database.restartExitMillis) {
+      long fromMillis = exitMillis - RunTruth.DETECTION_MILLIS;
+      long toMillis = exitMillis + RunTruth.DETECTION_MILLIS;
+      if (truth.hasFailure(fromMillis, toMillis, condition)
+          || truth.schedule.stream()
+              .anyMatch(
+                  fault ->
+                      roles.contains(fault.specification().role())
+                          && startMillis + fault.startMillis() <= toMillis
+                          && startMillis + fault.startMillis() + fault.durationMillis()
+                              >= fromMillis)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether a finished sweep may be unable to tell whether the node converges. */
@@ -513,11 +551,17 @@ record ExpectedFindings(RunTruth truth) {
   }
 
   private Certainty hasFailedExit(SimulatedDatabase database) {
-    return isReported(
+    // Only a worker's status shows that a server had committed before its exit.
+    boolean mayLoseCommit =
+        isRestartExitDisturbed(
             database,
-            DatabaseDefect.NODE_EXIT,
-            DatabaseDefect.PANICS_IN_SHUTDOWN,
-            DatabaseDefect.HANGS_IN_SHUTDOWN)
+            failure -> failure.victim() != Victim.CHECKER,
+            Set.of(TargetRole.WORKER, TargetRole.AGENT, TargetRole.COORDINATOR));
+    return isReported(database, DatabaseDefect.NODE_EXIT)
+        .and(Certainty.of(!mayLoseCommit, true))
+        .or(
+            isReported(
+                database, DatabaseDefect.PANICS_IN_SHUTDOWN, DatabaseDefect.HANGS_IN_SHUTDOWN))
         .or(
             isReported(database, DatabaseDefect.LOGS_CRASH)
                 .and(Certainty.of(truth.run.hasCrashPatterns)))

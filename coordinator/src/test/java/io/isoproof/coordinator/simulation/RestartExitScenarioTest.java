@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Simulated runs in which a restarted server exits before it is marked ready. */
 class RestartExitScenarioTest extends SweepScenario {
@@ -30,6 +31,22 @@ class RestartExitScenarioTest extends SweepScenario {
     run.database.recoveryMillis = recoveryMillis;
 
     awaitExit(Kind.UNHEALTHY, "committed a transaction after its restart");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the worker's status shows the commit",
+      withExceptions = AssertionError.class)
+  void exitAfterACommitFailsIfTheWorkerCrashesAtOnce() {
+    startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
+    run.database.recoveryMillis = 4_500; // The commit is between two statuses.
+    runWhen(
+        () -> run.database.hasNodeExited,
+        () ->
+            injector.injectFailure(
+                FailureInjector.Victim.WORKER, FailureInjector.FailureKind.CRASH, 0));
+
+    awaitOutcome(Kind.UNHEALTHY);
   }
 
   @ParameterizedTest

@@ -97,6 +97,9 @@ final class SimulatedDatabase {
   /** Whether the last node has exited without a request. */
   boolean hasNodeExited;
 
+  /** When it did so after a restart, before it was known to be ready. */
+  final List<Long> restartExitMillis = new ArrayList<>();
+
   /** Whether the defect also stalls the last node. */
   boolean alsoStalls;
 

@@ -48,14 +48,18 @@ final class SimulatedNode extends SimulatedProcess {
       database.brokenMillis = simulator.getNowMillis();
     }
     if (broken && database.defect == DatabaseDefect.EXITS_AFTER_RESTART) {
-      database.hasNodeExited = true;
-      exitProcess(1);
+      exitAfterRestart(1);
     }
     if (failsInRecovery() && simulator.getNowMillis() >= recoveredMillis) {
-      database.hasNodeExited = true;
-      exitProcess(1);
+      exitAfterRestart(1);
     }
     database.copyLog(this);
+  }
+
+  private void exitAfterRestart(int exitCode) {
+    database.hasNodeExited = true;
+    database.restartExitMillis.add(simulator.getNowMillis());
+    exitProcess(exitCode);
   }
 
   private boolean failsInRecovery() {
@@ -69,8 +73,7 @@ final class SimulatedNode extends SimulatedProcess {
     if (restartExit == RestartExit.AT_FIRST_COMMIT && hasDefect(DatabaseDefect.NODE_EXIT)) {
       database.markDefect();
       database.defectDelayMillis = simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING);
-      database.hasNodeExited = true;
-      exitProcess(PANIC_EXIT_CODE);
+      exitAfterRestart(PANIC_EXIT_CODE);
     }
   }
 
