@@ -27,7 +27,7 @@ record ScheduleVariation(
         random.nextDouble() < 0.08,
         random.nextDouble() < 0.01,
         random.nextDouble() < 0.3
-            ? RestartExit.values()[random.nextInt(1, RestartExit.values().length)]
+            ? List.of(RestartExit.values()).get(random.nextInt(1, RestartExit.values().length))
             : RestartExit.NONE);
   }
 }
