@@ -19,6 +19,7 @@ import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.KeySelection;
+import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.ReadResult.Status;
@@ -38,6 +39,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,6 +64,7 @@ class WorkerProcessTest {
 
   private final FakePlugin plugin = new FakePlugin();
   private final FakeStreamWriter writer = new FakeStreamWriter();
+  private final List<NodeCommits> nodeCommits = new CopyOnWriteArrayList<>();
   private WorkerRequest.Start startRequest = new WorkerRequest.Start(0);
   private volatile WorkerStatus lastStatus;
   private volatile TaskResult lastResult;
@@ -120,6 +123,21 @@ class WorkerProcessTest {
         .map(operation -> ((Read) operation).values().size())
         .contains(MicroOperation.Read.MAX_ELEMENT_COUNT);
     assertThat(writer.getCompletions()).allMatch(completion -> completion.outcome() == Outcome.OK);
+  }
+
+  @Test
+  void statusHasTheCommitTimesOfEachNodeOnTheMonotonicClock() throws Exception {
+    long startMillis = System.nanoTime() / 1_000_000;
+    startWorkload(2, 200);
+    waitUntil(() -> nodeCommits.stream().map(NodeCommits::node).distinct().count() == NODES.size());
+
+    assertThat(nodeCommits)
+        .allSatisfy(
+            commits ->
+                assertThat(commits.lastStartMillis())
+                    .isBetween(
+                        Math.max(startMillis, commits.firstStartMillis()),
+                        System.nanoTime() / 1_000_000));
   }
 
   @Test
@@ -499,6 +517,7 @@ class WorkerProcessTest {
             status -> {
               lastResult = status.lastResult();
               lastStatus = status;
+              nodeCommits.addAll(status.nodeCommits());
             });
     process.submitRequest(startRequest);
     waitUntil(() -> plugin.transactionCount.get() >= transactionCount);
