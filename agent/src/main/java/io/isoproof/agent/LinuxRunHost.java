@@ -175,6 +175,11 @@ final class LinuxRunHost implements RunHost {
     new Retention(configuration).recordFinish(getAssignment().runId());
   }
 
+  @Override
+  public void deleteWatermarks() throws IOException {
+    new Retention(configuration).deleteWatermarks(getAssignment().runId());
+  }
+
   private SavedRun createEndedRun() {
     return new SavedRun(configuration, getAssignment(), settings.usesSecrets(), true);
   }

@@ -3,6 +3,8 @@ package io.isoproof.agent;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.history.storage.RunLayout;
+import io.isoproof.recorder.storage.SharedMemoryWatermark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +47,14 @@ record Retention(AgentConfiguration configuration) {
     }
     for (Path root : earlierRoots.reversed().stream().skip(retainedRunCount - 1).toList()) {
       DurableFiles.deleteRecursively(root);
+    }
+  }
+
+  /** Deletes the shared memory of the run's stopped recorders, which no heal will need. */
+  void deleteWatermarks(String runId) throws IOException {
+    Path root = configuration.resolveRunDirectory(runId).root();
+    for (Path directory : DurableFiles.listDirectory(root.resolve(RunLayout.RECORDERS_DIRECTORY))) {
+      Files.deleteIfExists(SharedMemoryWatermark.resolvePath(runId, directory));
     }
   }
 

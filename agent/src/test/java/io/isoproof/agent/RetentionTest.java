@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.NullNode;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.recorder.storage.SharedMemoryWatermark;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,5 +32,22 @@ class RetentionTest {
     retention.recordFinish("run3");
 
     assertThat(directory.resolve("run1")).exists();
+  }
+
+  @Test
+  void deletesTheWatermarksOfOnlyOneRun(@TempDir Path directory) throws IOException {
+    AgentConfiguration configuration =
+        AgentConfiguration.load(
+            null,
+            Map.of("name", "agent", "directory", directory.toString(), "retained-run-count", 2));
+    Path recorder = configuration.resolveRunDirectory("run1").resolveRecorder("r1");
+    Files.createDirectories(recorder);
+    Path watermark = Files.createFile(SharedMemoryWatermark.resolvePath("run1", recorder));
+
+    new Retention(configuration).deleteWatermarks("run2");
+    assertThat(watermark).exists();
+
+    new Retention(configuration).deleteWatermarks("run1");
+    assertThat(watermark).doesNotExist();
   }
 }

@@ -401,6 +401,9 @@ final class ActiveRun {
         RunCompletion completion = endedRuns.addEnd(end.get()).completion();
         statuses = healAndStop(!end.get().leaveNodesRunning(), deleteNodeData);
         releaseMachine();
+        if (completion != RunCompletion.UNFINISHED) {
+          deleteWatermarks();
+        }
         if (completion == RunCompletion.FINISHED) {
           applyRetention();
         }
@@ -445,6 +448,14 @@ final class ActiveRun {
         STOP_TIMEOUT);
     runHost.archiveNodes(supervisor.listNames(Set.of(Role.NODE)), stopNodes && deleteNodeData);
     return statuses;
+  }
+
+  private void deleteWatermarks() {
+    try {
+      runHost.deleteWatermarks();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete the recorders' watermarks: {}", e.toString());
+    }
   }
 
   private void applyRetention() {

@@ -88,4 +88,7 @@ public interface RunHost {
 
   /** Counts the run as finished, and deletes the earlier runs that thereby expire. */
   default void applyRetention() throws IOException {}
+
+  /** Deletes the stopped recorders' shared memory, on a host that has any. */
+  default void deleteWatermarks() throws IOException {}
 }

@@ -104,12 +104,13 @@ record VerdictPhase(
 
   /** Returns the sealed stream lengths, or null if the history cannot be sealed. */
   private @Nullable Map<Integer, Long> sealHistory(boolean deferred) {
-    supervisors.workers().stopProcesses();
     supervisors.sampler().stopSampling();
     phases.enterPhase(RunPhase.SEALING);
     RecorderSupervisor recorders = supervisors.recorders();
     Duration timeout = context.getTimeouts().recorderMajority();
     context.loop().runUntil(() -> recorders.hasMajority() || recorders.isMajorityLost(), timeout);
+    // Until a majority is active, a recorder's replacement may need the workers' recorded lengths.
+    supervisors.workers().stopProcesses();
     if (!recorders.hasMajority()) {
       context.printMessage("cannot seal the history: " + recorders.formatStates());
       return null;

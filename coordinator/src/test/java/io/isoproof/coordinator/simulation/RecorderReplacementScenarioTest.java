@@ -199,6 +199,23 @@ class RecorderReplacementScenarioTest {
     assertThat(run.recorders.needsReplacedDisk).isFalse();
   }
 
+  @Test
+  void workersThatProveTheCopiesRunUntilTheSealHasAMajority() {
+    SimulatedRun run = startRun(1);
+    FailureInjector injector = new FailureInjector(run);
+    fleet.getMachine("node-3").beforeStopRequest =
+        () -> {
+          injector.injectMachineFailure(
+              fleet.getMachine("recorder-1"), FailureKind.CRASH, FailureInjector.PERMANENT);
+          injector.injectMachineFailure(fleet.getMachine("recorder-2"), FailureKind.CRASH, 1_000);
+          injector.injectMachineFailure(fleet.getMachine("node-3"), FailureKind.PARTITION, 4_000);
+        };
+
+    awaitValidOutcome(run);
+
+    assertThat(run.readLog().getRecorderReplacements()).hasSize(1);
+  }
+
   private void killFirstWorker() {
     fleet.listProcesses(SimulatedWorker.class).stream()
         .filter(worker -> worker.streamId == 0)

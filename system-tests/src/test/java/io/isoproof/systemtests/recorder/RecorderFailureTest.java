@@ -18,6 +18,7 @@ import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecorderStatus.State;
 import io.isoproof.recorder.RecordingException.Reason;
+import io.isoproof.recorder.storage.SharedMemoryWatermark;
 import io.isoproof.systemtests.ExtendedTest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -161,6 +162,8 @@ final class RecorderFailureTest {
     destroyRecorders(0, 1, 2);
     for (int index = 0; index < 3; index++) {
       Files.move(directory.resolve("old-" + index), recorders.getDirectory(index));
+      // As after a reboot, so that only the writers can expose the disk.
+      Files.delete(SharedMemoryWatermark.resolvePath("benchmark", recorders.getDirectory(index)));
       recorders.startRecorder(index);
     }
 
