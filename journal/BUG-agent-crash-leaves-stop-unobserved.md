@@ -6,8 +6,8 @@
 
 **Cause.** The restarted agent only resumed the wrapper, and waited for an exit that needed the signal. It had none of the stop's state.
 
-**Fix.** Each step of the stop writes a `StopProgress` beside the exit watcher's file, and a restarted agent continues from it. On a full disk, it starts from the servers in the node's record.
+**Fix.** Each step of the stop writes a `StopProgress` beside the exit watcher's file, and a restarted agent continues from it. On a full disk, it starts from the servers in the node's record. A file that is deleted just before the first signal shows if the agent died earlier, which also gave 2; the stop then begins again.
 
-**Test.** `CleanStopTest.restartedAgentContinuesACleanStop` and `restartedAgentKeepsTheCodeOfAServerThatWasReaped`; `NodeJournalTest.restartedAgentCompletesACleanStopUnderARestartLoop`.
+**Test.** `CleanStopTest.restartedAgentContinuesACleanStop`, `restartedAgentStopsAServerThatHasHadNoSignal` and `restartedAgentKeepsTheCodeOfAServerThatWasReaped`; `NodeJournalTest.restartedAgentCompletesACleanStopUnderARestartLoop`.
 
 **Limit.** The code of a server that a running wrapper or init reaps while no agent runs is lost with the agent's pidfd. Then the wrapper's code stands in if it exits on its own, and otherwise the stop is not checked.

@@ -90,6 +90,9 @@ record CleanStop(
       return Optional.empty();
     }
     StopProgress progress = StopProgress.readProgress(incarnation, watcher);
+    if (watcher.isUnsignalled() && progress.servers().stream().allMatch(ProcessEntry::isAlive)) {
+      return Optional.of(stopProcess(Role.NODE, timeout, () -> {}));
+    }
     NodeProcesses processes =
         NodeProcesses.classifyMembers(
             incarnation.tree().pid(), progress.servers(), progress.members());

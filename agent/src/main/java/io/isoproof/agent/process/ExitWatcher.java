@@ -25,6 +25,9 @@ record ExitWatcher(ProcessTree process, String codeFile) {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(5);
   private static final String COMMAND_VARIABLE = "ISOPROOF_COMMAND";
 
+  /** Follows the name of the code's file in one that exists until a stop's first signal. */
+  private static final String UNSIGNALLED_SUFFIX = ".unsignalled";
+
   /** The node's command is in the environment, so that a search for it finds only the node. */
   private static final String SCRIPT =
       "command=$%1$s; unset %1$s; exec 3>&2 2>/dev/null; eval \"$command\"; echo $? 1<>\"$0\""
@@ -44,6 +47,7 @@ record ExitWatcher(ProcessTree process, String codeFile) {
     try {
       // The watcher overwrites these bytes in place, which works on a disk that has become full.
       Files.writeString(codeFile, "    ");
+      Files.writeString(Path.of(codeFile + UNSIGNALLED_SUFFIX), "");
     } catch (IOException _) {
       // Healing must work on a full disk, and there may be space again when the node exits.
     }
@@ -74,6 +78,20 @@ record ExitWatcher(ProcessTree process, String codeFile) {
       }
     }
     return trees;
+  }
+
+  /** Returns whether it is certain that no stop has signalled the node. */
+  boolean isUnsignalled() {
+    return Files.exists(Path.of(codeFile + UNSIGNALLED_SUFFIX));
+  }
+
+  /** Call it before a stop's first signal. Unlike a write, it needs no free disk space. */
+  void markSignalled() {
+    try {
+      Files.deleteIfExists(Path.of(codeFile + UNSIGNALLED_SUFFIX));
+    } catch (IOException _) {
+      // A stop must work on a read-only disk.
+    }
   }
 
   /** Returns the code of the exited node, or empty if the watcher died or could not write it. */

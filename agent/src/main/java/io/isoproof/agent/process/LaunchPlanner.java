@@ -17,8 +17,11 @@ import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.workload.SecretRedactor;
 import io.isoproof.workload.WorkerConfiguration;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -55,7 +58,7 @@ final class LaunchPlanner {
 
   LaunchPlan planLaunch(StartProcess request, boolean firstStart) throws IOException {
     return switch (request) {
-      case StartNode node -> nodePlanner.planNode(node.name(), firstStart);
+      case StartNode node -> planNode(node.name(), firstStart);
       case StartRecorder recorder -> planRecorder(recorder);
       case StartWorker worker -> planWorker(worker);
       case StartChecker checker ->
@@ -72,6 +75,21 @@ final class LaunchPlanner {
                   createRecorderGroup().toArguments()),
               checker.configuration());
     };
+  }
+
+  /** A plugin's exception may quote a secret, and is logged and sent to the coordinator. */
+  private LaunchPlan planNode(String name, boolean firstStart) throws IOException {
+    try {
+      return nodePlanner.planNode(name, firstStart);
+    } catch (IOException | RuntimeException e) {
+      StringWriter trace = new StringWriter();
+      e.printStackTrace(new PrintWriter(trace));
+      SecretRedactor redactor = settings.createRedactor();
+      if (redactor.redactSecrets(trace.toString()).equals(trace.toString())) {
+        throw e;
+      }
+      throw new IOException(redactor.redactSecrets(e.toString()));
+    }
   }
 
   /** Makes the network identify a process that a service manager has just started. */
@@ -94,6 +112,10 @@ final class LaunchPlanner {
 
   Duration getStopTimeout(String name) {
     return settings.getStopTimeout(name);
+  }
+
+  boolean isAwaitingSecrets() {
+    return settings.isAwaitingSecrets();
   }
 
   String redactSecrets(String text) {

@@ -1,7 +1,5 @@
 package io.isoproof.agent.process;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
@@ -20,10 +18,8 @@ import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.api.NodeCommand;
-import io.isoproof.history.Texts;
 import io.isoproof.transport.Json;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +40,6 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   record StoredIncarnation(StartProcess request, Incarnation incarnation) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LinuxProcess.class);
-  private static final int LOG_TAIL_LENGTH = 4_000;
   private static final int RESERVED_RECORD_BYTES = 16_384;
 
   /** Follows a node's name in the file that identifies its start command while that runs. */
@@ -57,6 +52,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   private final Path recordFile;
   private final ClockOffsets clockOffsets;
   private final UsageSampler usageSampler;
+  private final OutputTail outputTail;
 
   /** Null unless the process is a node. */
   private final @Nullable ServerLocator serverLocator;
@@ -71,9 +67,6 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
 
   private volatile boolean startAborted;
   private volatile List<String> stopCommand = List.of();
-
-  /** The log's length at the launch, so that an earlier incarnation's output excuses no exit. */
-  private volatile long launchOffset;
 
   LinuxProcess(
       String name,
@@ -91,6 +84,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
     this.recordFile = recordFile;
     this.logFile = logFile;
     this.lineConsumer = lineConsumer;
+    outputTail = new OutputTail(logFile, planner);
     serverLocator = planner.findNode(name).map(node -> new ServerLocator(node.port())).orElse(null);
     if (Files.exists(recordFile)) {
       Incarnation stored = DurableFiles.readJson(recordFile, StoredIncarnation.class).incarnation();
@@ -128,7 +122,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
         };
     Files.createDirectories(logFile.getParent());
     LaunchPlan plan = planner.planLaunch(request, firstStart);
-    launchOffset = logFile.toFile().length();
+    outputTail.skipExistingOutput();
     switch (plan.command()) {
       case NodeCommand.Foreground command -> launchForeground(command, plan, incarnationStore);
       case NodeCommand.Service command -> launchService(command, plan, incarnationStore);
@@ -165,7 +159,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
       throws IOException {
     try {
       ProcessTree tree =
-          new ServiceStart(name, command, plan.workingDirectory())
+          new ServiceStart(name, command, plan.workingDirectory(), planner::redactSecrets)
               .startService(
                   new UnrecordedService(recordFile, planner.formatNodeId(name)).computeMarker(),
                   logFile,
@@ -255,7 +249,8 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
     try {
       latestIncarnation =
           createServiceIncarnation(
-              new ServiceStart(name, command, plan.workingDirectory()).adoptService(startProcess),
+              new ServiceStart(name, command, plan.workingDirectory(), planner::redactSecrets)
+                  .adoptService(startProcess),
               plan);
     } catch (IOException e) {
       cleanUpFailedStart(command, plan);
@@ -402,7 +397,7 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
 
   @Override
   public ProcessStatus describeProcess(ProcessRecord record) {
-    return usageSampler.describeProcess(record, getTree());
+    return usageSampler.describeProcess(outputTail.replacePlaceholders(record), getTree());
   }
 
   @Override
@@ -444,13 +439,6 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
 
   @Override
   public String readLastOutput() {
-    try (InputStream log = Files.newInputStream(logFile)) {
-      long size = Files.size(logFile);
-      log.skipNBytes(Math.max(launchOffset <= size ? launchOffset : 0, size - 2 * LOG_TAIL_LENGTH));
-      String text = planner.redactSecrets(new String(log.readAllBytes(), UTF_8)).strip();
-      return Texts.takeSuffix(text, LOG_TAIL_LENGTH);
-    } catch (IOException _) {
-      return "";
-    }
+    return outputTail.readText();
   }
 }

@@ -100,7 +100,7 @@ record NodeLogFiles(
         : settings.createRedactor().redactSecrets(text);
   }
 
-  /** While the secrets are awaited, the coordinator that receives a text redacts it. */
+  /** While the secrets are awaited, no text is quoted. */
   private boolean hasChangedSecrets() {
     try {
       for (String name : pendingRedactions.listNodes()) {

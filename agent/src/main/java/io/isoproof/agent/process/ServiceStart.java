@@ -9,9 +9,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
-/** Starts a node whose start command returns, and finds its main process. */
-record ServiceStart(String name, NodeCommand.Service command, Path workingDirectory) {
+/**
+ * Starts a node whose start command returns, and finds its main process.
+ *
+ * @param redactor removes the secrets from a command's output
+ */
+record ServiceStart(
+    String name,
+    NodeCommand.Service command,
+    Path workingDirectory,
+    UnaryOperator<String> redactor) {
   private static final Duration SERVICE_PID_TIMEOUT = Duration.ofSeconds(10);
 
   /** {@code onCreated} receives the start command's process before that runs. */
@@ -52,7 +61,7 @@ record ServiceStart(String name, NodeCommand.Service command, Path workingDirect
           "The process ID command of "
               + name
               + " printed '"
-              + output
+              + redactor.apply(output.toString())
               + "', which is no running process");
     }
     return Long.parseLong(output.toString());

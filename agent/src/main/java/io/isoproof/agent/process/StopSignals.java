@@ -90,6 +90,7 @@ final class StopSignals {
   /** Returns whether each server that was signalled has exited in time. */
   boolean sendSignals() throws IOException {
     if (processes.servers().isEmpty()) {
+      markSignalled();
       tree.signalRoot(signal);
       return true;
     }
@@ -125,6 +126,7 @@ final class StopSignals {
     List<ProcessEntry> servers = current.wrappedServers();
     boolean hasHandler = current.root().stream().anyMatch(root -> root.catchesSignal(signal));
     if (hasHandler && servers.stream().allMatch(server -> server.ignoresSignal(signal))) {
+      markSignalled();
       ProcessTree.sendSignal(signal, servers); // It may use sigwait(3).
       signalRootBeforeServerExit(servers);
       return awaitServerExits(current);
@@ -157,6 +159,7 @@ final class StopSignals {
   private boolean signalServers(NodeProcesses current) throws IOException {
     long serverDeadlineNanos = computeNewDeadlineNanos();
     List<ProcessEntry> topmost = NodeProcesses.selectTopmostProcesses(current.servers());
+    markSignalled();
     for (List<ProcessEntry> group : List.of(topmost, current.servers())) {
       ProcessTree.sendSignal(signal, group);
       if (!ProcessEntry.awaitExits(group, serverDeadlineNanos)) {
@@ -185,6 +188,13 @@ final class StopSignals {
     long nowNanos = System.nanoTime();
     deadlineNanos =
         nowNanos + Math.max(deadlineNanos - nowNanos, MINIMUM_WRAPPER_TIMEOUT.toNanos());
+  }
+
+  private void markSignalled() {
+    ExitWatcher watcher = incarnation.exitWatcher();
+    if (watcher != null) {
+      watcher.markSignalled();
+    }
   }
 
   private void storeProgress(List<ProcessEntry> awaitedServers) {

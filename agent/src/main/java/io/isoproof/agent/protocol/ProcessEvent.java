@@ -24,6 +24,9 @@ public record ProcessEvent(
     String output,
     @Nullable Long portClosedMillis) {
 
+  /** How much of the end of {@code output} an exit's {@code description} quotes. */
+  public static final int QUOTED_OUTPUT_LENGTH = 600;
+
   /** What happened. Only {@link #EXITED} is journaled for a process that is not a node. */
   public enum Kind {
     /** The node serves: it is marked ready, or a pause of a ready one has ended. */

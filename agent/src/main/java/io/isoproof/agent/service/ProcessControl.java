@@ -128,6 +128,6 @@ public interface ProcessControl {
   /** Returns the end of the latest incarnation's output, without secrets. */
   String readLastOutput();
 
-  /** Returns {@link ProcessRecord#createStatus} with the current measurements. */
+  /** Returns {@link ProcessRecord#createStatus} with the current measurements and redactions. */
   ProcessStatus describeProcess(ProcessRecord record);
 }

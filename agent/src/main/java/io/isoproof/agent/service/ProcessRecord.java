@@ -84,23 +84,15 @@ public record ProcessRecord(
     return new ProcessRecord(request, state, faultIds, ready, newStopPending, journal);
   }
 
+  public ProcessRecord withJournal(List<ProcessEvent> newJournal) {
+    return new ProcessRecord(request, state, faultIds, ready, stopPending, newJournal);
+  }
+
   ProcessRecord withEvent(ProcessEvent event) {
-    return new ProcessRecord(
-        request,
-        state,
-        faultIds,
-        ready,
-        stopPending,
-        Stream.concat(journal.stream(), Stream.of(event)).toList());
+    return withJournal(Stream.concat(journal.stream(), Stream.of(event)).toList());
   }
 
   ProcessRecord withoutEvent(long eventId) {
-    return new ProcessRecord(
-        request,
-        state,
-        faultIds,
-        ready,
-        stopPending,
-        journal.stream().filter(event -> event.id() != eventId).toList());
+    return withJournal(journal.stream().filter(event -> event.id() != eventId).toList());
   }
 }

@@ -28,7 +28,6 @@ final class SupervisedProcess {
   private static final Duration STARTUP_OBSERVATION = Duration.ofMillis(200);
   private static final Duration ORPHAN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MIN_RESTART_INTERVAL = Duration.ofSeconds(1);
-  private static final int QUOTED_OUTPUT_LENGTH = 600;
 
   private final String name;
   private final ProcessControl control;
@@ -401,7 +400,8 @@ final class SupervisedProcess {
                 ? ""
                 : "; logs/%s.log ends with: %s"
                     .formatted(
-                        process.request().name(), Texts.takeSuffix(output, QUOTED_OUTPUT_LENGTH)));
+                        process.request().name(),
+                        Texts.takeSuffix(output, ProcessEvent.QUOTED_OUTPUT_LENGTH)));
     // A restarted agent may not have the secrets that are in the output.
     LOGGER.warn("{} {}", process.request().name(), summary);
     updateRecord(addEvent(process, kind, description, code, output));

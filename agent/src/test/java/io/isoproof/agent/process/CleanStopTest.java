@@ -65,6 +65,8 @@ class CleanStopTest {
   /** When the agent crashes in the stop. The file "finish" appears before another continues it. */
   private Polling.@Nullable Condition crashCondition;
 
+  private boolean crashesBeforeTheSignal;
+
   private static void assumeExitCodesInPidfds() {
     assumeTrue(ExitCodeReader.isSupportedByKernel(), "this test needs Linux 6.15");
   }
@@ -111,6 +113,9 @@ class CleanStopTest {
               null,
               () -> findServers(server),
               directory.resolve("log"));
+      if (crashesBeforeTheSignal) {
+        return stop.continueStop(timeout).orElseThrow();
+      }
       if (crashCondition == null) {
         return stop.stopProcess(Role.NODE, timeout, keepsPidfds ? () -> {} : reader::close, reader);
       }
@@ -434,6 +439,12 @@ class CleanStopTest {
             .formatted(directory);
     crashCondition = () -> Files.exists(file);
     assertThat(stopWrapper(wrapper, traps, Duration.ofSeconds(20))).isEqualTo(CLEAN_STOP);
+  }
+
+  @Test
+  void restartedAgentStopsAServerThatHasHadNoSignal() throws Exception {
+    crashesBeforeTheSignal = true;
+    assertThat(stopWrapper("SERVER | cat")).isEqualTo(CLEAN_STOP);
   }
 
   @Test

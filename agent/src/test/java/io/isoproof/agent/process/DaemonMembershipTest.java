@@ -137,7 +137,7 @@ class DaemonMembershipTest {
     var command =
         new NodeCommand.Service(
             List.of("sh", "-c", script), List.of("true"), List.of("cat", "pid"), List.of());
-    return new ServiceStart("n1", command, directory)
+    return new ServiceStart("n1", command, directory, text -> text)
         .startService(UUID.randomUUID().toString(), directory.resolve("log"), _ -> {});
   }
 

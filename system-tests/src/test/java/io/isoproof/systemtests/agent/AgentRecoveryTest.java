@@ -16,6 +16,7 @@ import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.systemtests.ExtendedTest;
 import java.io.IOException;
@@ -460,6 +461,43 @@ class AgentRecoveryTest {
           .contains("exited", "n1.log ends with")
           .doesNotContain("0nly-me");
       assertThat(agentLog).content().contains("n1 exited").doesNotContain("n1.log ends with");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void agentWithoutTheSecretStoresItInNoRecordAndReportsItNowhere(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent =
+        AgentFixture.startWithWrapper(environment, directory, "echo SERVER; exec SERVER")) {
+      agent.startRun(RUN_ID, 1, Map.of("password", "0nly-me"));
+      List<ProcessEntry> tree = agent.listTree("n1");
+      agent.killAgent();
+      ProcessTree.killProcesses(tree);
+      agent.startAgent();
+      agent.rejoinRun(1);
+
+      assertThat(agent.resolveRunFile("agents/n1/processes/n1.json"))
+          .content()
+          .contains("exited with code 137")
+          .doesNotContain("0nly-me");
+      ProcessEvent exit = agent.listExits("n1").getFirst();
+      assertThat(List.of(exit.description(), exit.output()))
+          .allSatisfy(text -> assertThat(text).contains("[redacted]").doesNotContain("0nly-me"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void exceptionOfAPluginsLauncherIsRedacted(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.startRun(RUN_ID, 1, Map.of("password", "0nly-me"));
+      agent.applyFault(1, new Fault.Crash(List.of("n1")));
+      Files.createFile(agent.resolveRunFile("nodes/n1/reject-password"));
+
+      assertThat(agent.call(new AgentRequest.HealFault(1)).detail())
+          .contains("rejected [redacted]");
     }
   }
 

@@ -8,6 +8,7 @@ import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -87,6 +88,9 @@ public final class ProbePlugin implements DatabasePlugin {
 
     @Override
     public NodeCommand prepareStart(Node node, Path directory, boolean firstStart) {
+      if (Files.exists(directory.resolve("reject-password"))) {
+        throw new IllegalStateException("rejected " + cluster.getOption("password"));
+      }
       if (requiresUnprivilegedUser()) {
         return new NodeCommand.Foreground(List.of("sleep", "600"));
       }
