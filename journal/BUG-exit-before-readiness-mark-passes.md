@@ -15,5 +15,5 @@
 **What remains.** These exits still pass as failed starts:
 
 - The server dies in its first transaction, before any commit or readiness check. Nothing tells that from an exit during recovery.
-- The commit's worker process or the coordinator fails before the commit is reported.
+- The commit's worker process fails before it reports the commit, or the coordinator fails after that report and before it has logged the exit.
 - The server commits and dies within 200 ms of its launch by a heal. The repeated heal starts it again at once, and the new commits look like a failover.

@@ -16,6 +16,7 @@ import io.isoproof.coordinator.run.DatabaseAccess;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.ExitMonitor;
 import io.isoproof.coordinator.supervisor.HangDetector;
+import io.isoproof.coordinator.supervisor.NodeCommitTracker;
 import io.isoproof.coordinator.supervisor.RecorderSupervisor;
 import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.recorder.ControlClient;
@@ -224,6 +225,9 @@ final class ActiveCoordinator {
       boolean hasPredecessor = manifest.placement() != null;
       ExitMonitor exitMonitor = new ExitMonitor(context);
       fleet.addReportListener(new HangDetector(context)::processReport);
+      NodeCommitTracker commits = new NodeCommitTracker();
+      fleet.addReportListener(
+          (agent, report) -> commits.processReport(agent, report, context.getClockMillis()));
       RecorderSupervisor recorders =
           new RecorderSupervisor(context, client, exitMonitor, hasPredecessor);
       fleet.openRun(context.database().getAssignment(), 0);
@@ -242,7 +246,8 @@ final class ActiveCoordinator {
           new RunPhases(
               context,
               predecessorLog,
-              Supervisors.startSupervisors(context, predecessorLog, exitMonitor, recorders));
+              Supervisors.startSupervisors(
+                  context, predecessorLog, exitMonitor, commits, recorders));
       return phases.runPhases();
     } catch (LostHistoryException _) {
       return RunOutcome.createUnknown(

@@ -3,10 +3,8 @@ package io.isoproof.coordinator.supervisor;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isoproof.agent.protocol.ProcessEvent;
-import io.isoproof.workload.WorkerStatus;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -47,7 +45,7 @@ final class FailedStartReviewer {
 
   private record Exit(long eventId, long exitMillis, long portClosedMillis, boolean unchecked) {}
 
-  private final NodeCommitTracker commits = new NodeCommitTracker();
+  private final NodeCommitTracker commits;
   private final long coordinatorStartMillis;
   private final Map<String, Exit> pendingExitsByNode = new HashMap<>();
   private final Map<String, Long> blockedMillisByNode = new HashMap<>();
@@ -55,13 +53,9 @@ final class FailedStartReviewer {
   /** When the last incarnation that did not fail in its start was stopped or exited. */
   private final Map<String, Long> downMillisByNode = new HashMap<>();
 
-  FailedStartReviewer(long coordinatorStartMillis) {
+  FailedStartReviewer(NodeCommitTracker commits, long coordinatorStartMillis) {
+    this.commits = commits;
     this.coordinatorStartMillis = coordinatorStartMillis;
-  }
-
-  /** {@code offsetMillis} is the coordinator's clock minus that of the reporting agent. */
-  void addStatuses(List<WorkerStatus> statuses, long offsetMillis) {
-    statuses.forEach(status -> commits.addStatus(status, offsetMillis));
   }
 
   /** Notes that {@code nodes} cannot be checked or marked ready at {@code nowMillis}. */
@@ -85,6 +79,7 @@ final class FailedStartReviewer {
   /**
    * Returns empty while statuses of worker processes are awaited.
    *
+   * @param offsetMillis the coordinator's clock minus that of {@code event}
    * @param reportDelayMillis how much longer than in a small fleet a status may take
    */
   Optional<Progress> reviewExit(

@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.supervisor;
 
+import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.WorkerStatus;
 import java.util.HashMap;
@@ -11,14 +13,20 @@ import java.util.TreeSet;
  * Keeps the start times of transactions that committed through each node, on the coordinator's
  * clock. It has the first and the last of each worker status. Owned by the event loop.
  */
-final class NodeCommitTracker {
+public final class NodeCommitTracker {
   private static final long RETENTION_MILLIS = 120_000;
 
   private final Map<String, NavigableSet<Long>> startMillisByNode = new HashMap<>();
   private final Map<Integer, Long> statusMillisByStream = new HashMap<>();
 
+  /** Must get every report: after a takeover, the first ones have the undelivered statuses. */
+  public void processReport(AgentSession agent, CoordinatorRequest.Report report, long nowMillis) {
+    long offsetMillis = nowMillis - report.clockMillis() - agent.getReportAgeMillis();
+    report.workerStatuses().forEach(status -> addStatus(status, offsetMillis));
+  }
+
   /** {@code offsetMillis} is the coordinator's clock minus that of the worker's machine. */
-  void addStatus(WorkerStatus status, long offsetMillis) {
+  private void addStatus(WorkerStatus status, long offsetMillis) {
     statusMillisByStream.merge(status.streamId(), status.clockMillis() + offsetMillis, Math::max);
     for (NodeCommits commits : status.nodeCommits()) {
       NavigableSet<Long> startMillis = getStartMillis(commits.node());

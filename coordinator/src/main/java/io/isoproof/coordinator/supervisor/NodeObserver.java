@@ -94,7 +94,11 @@ final class NodeObserver {
   /** After the seal has begun, the nodes' end is not a part of the run. */
   private boolean finished;
 
-  NodeObserver(RunContext context, RunLog predecessorLog, LongSupplier elapsedMillis) {
+  NodeObserver(
+      RunContext context,
+      RunLog predecessorLog,
+      NodeCommitTracker commits,
+      LongSupplier elapsedMillis) {
     this.context = context;
     this.elapsedMillis = elapsedMillis;
     timeline = predecessorLog.getNodeTimeline().copyTimeline();
@@ -103,7 +107,7 @@ final class NodeObserver {
             ? 0
             : predecessorLog.getSamples().getLast().elapsedMillis();
     journal = new JournalReader(context.log());
-    startReviewer = new FailedStartReviewer(context.getClockMillis());
+    startReviewer = new FailedStartReviewer(commits, context.getClockMillis());
     finished = !context.log().canWorkersRecord();
     stopping = predecessorLog.hasFinalStopStarted();
     for (Placement.Location location : context.getPlacement().nodes()) {
@@ -147,7 +151,6 @@ final class NodeObserver {
 
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
     long agentMillis = report.clockMillis() + agent.getReportAgeMillis();
-    startReviewer.addStatuses(report.workerStatuses(), context.getClockMillis() - agentMillis);
     // A successor cannot date an event before it has resumed the clock. The agent repeats it.
     if (finished || elapsedMillis.getAsLong() < inheritedElapsedMillis) {
       return;

@@ -41,10 +41,14 @@ public final class NodeSupervisor {
   private List<ManagedNode> lateNodes = List.of();
 
   /** {@code elapsedMillis} returns the time since the workload started, and 0 before that. */
-  NodeSupervisor(RunContext context, RunLog predecessorLog, LongSupplier elapsedMillis) {
+  NodeSupervisor(
+      RunContext context,
+      RunLog predecessorLog,
+      NodeCommitTracker commits,
+      LongSupplier elapsedMillis) {
     this.context = context;
     finalStopStarted = predecessorLog.hasFinalStopStarted();
-    observer = new NodeObserver(context, predecessorLog, elapsedMillis);
+    observer = new NodeObserver(context, predecessorLog, commits, elapsedMillis);
     context
         .getPlacement()
         .nodes()

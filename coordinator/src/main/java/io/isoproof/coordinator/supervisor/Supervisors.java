@@ -23,11 +23,12 @@ public record Supervisors(
       RunContext context,
       RunLog predecessorLog,
       ExitMonitor exitMonitor,
+      NodeCommitTracker commits,
       RecorderSupervisor recorders) {
     WorkloadMetrics metrics = new WorkloadMetrics();
     metrics.inheritRecordedTotal(predecessorLog.getSamples());
     var sampler = new MetricsSampler(context, metrics, recorders);
-    var nodes = new NodeSupervisor(context, predecessorLog, sampler::getElapsedMillis);
+    var nodes = new NodeSupervisor(context, predecessorLog, commits, sampler::getElapsedMillis);
     var workers =
         new WorkerSupervisor(
             context, exitMonitor, recorders, metrics, predecessorLog.getWorkerAssignments());

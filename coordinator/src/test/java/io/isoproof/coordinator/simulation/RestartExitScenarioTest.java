@@ -34,6 +34,15 @@ class RestartExitScenarioTest extends SweepScenario {
   }
 
   @Test
+  void exitAfterACommitFailsDuringATakeover() {
+    startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
+    run.database.recoveryMillis = 4_500;
+    runWhen(() -> run.database.hasNodeExited, this::crashCoordinator);
+
+    awaitExit(Kind.UNHEALTHY, "committed a transaction after its restart");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "only the worker's status shows the commit",
       withExceptions = AssertionError.class)
