@@ -86,6 +86,7 @@ public final class AgentSession {
   private List<FaultStatus> reportedFaults = List.of();
   private boolean refusesRun;
   private boolean followsOtherCoordinator;
+  private boolean hasEndedRun;
   private List<String> confirmedRecorderAddresses = List.of();
 
   AgentSession(EventLoop loop, AgentDescription description, AgentConnection connection) {
@@ -149,6 +150,11 @@ public final class AgentSession {
     return refusesRun;
   }
 
+  /** Returns whether the agent refuses the run because another coordinator has or had it. */
+  public boolean knowsOtherCoordinator() {
+    return hasEndedRun || followsOtherCoordinator();
+  }
+
   /** Returns whether the agent served {@code runId} when it connected. */
   public boolean servesRun(String runId) {
     RunAssignment run = description.activeRun();
@@ -188,6 +194,7 @@ public final class AgentSession {
             openRequestMillis = requestMillis;
             faultsAtOpening = status.activeFaults();
             refusesRun = false;
+            hasEndedRun = false;
             followsOtherCoordinator = false;
             confirmedRecorderAddresses = request.run().recorderAddresses();
             processes.clear();
@@ -198,6 +205,7 @@ public final class AgentSession {
           if (generation == requestGeneration) {
             runState = RunState.CLOSED;
             refusesRun = true;
+            hasEndedRun |= RequestFailedException.hasReason(error, Reason.RUN_ENDED);
             followsOtherCoordinator = RequestFailedException.hasReason(error, Reason.STALE_EPOCH);
             onFailure.accept(error);
           }
