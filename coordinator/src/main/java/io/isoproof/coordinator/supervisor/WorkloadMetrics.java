@@ -119,12 +119,13 @@ final class WorkloadMetrics {
     ClusterCounts cluster = getCluster(clusterIndexByStream.getOrDefault(status.streamId(), 0));
     boolean hasSweepCounts =
         status.phase() == WorkerStatus.Phase.SWEEPING || status.lastResult() != null;
-    if ((status.phase() == WorkerStatus.Phase.RUNNING && !status.recordingStalled())
-        || (!hasSweepCounts && counts.computeTotal() > previous.computeTotal())) {
+    boolean isDelayed = recordArrival(status.streamId(), nowMillis, isFirstAfterTakeover);
+    if (!isDelayed && ((status.phase() == WorkerStatus.Phase.RUNNING && !status.recordingStalled())
+        || (!hasSweepCounts && counts.computeTotal() > previous.computeTotal()))) {
       cluster.runningStreams.add(status.streamId());
     }
     Counts increment = counts.addScaled(previous, -1);
-    if (recordArrival(status.streamId(), nowMillis, isFirstAfterTakeover)) {
+    if (isDelayed) {
       // These appends committed at unknown times, so they cannot count toward a coverage window.
       increment =
           new Counts(increment.okCount(), increment.failCount(), increment.indeterminateCount(), 0);

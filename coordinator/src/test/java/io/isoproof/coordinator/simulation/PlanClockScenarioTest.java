@@ -184,6 +184,23 @@ class PlanClockScenarioTest {
         .isZero();
   }
 
+  @Test
+  void faultThatAHungAgentAppliesAfterTheLoadHasEndedIsNoCoverage() {
+    SimulatedRun run = startRunWithOneFault(60);
+    SimulatedMachine machine = fleet.getMachine("node-1");
+    run.scheduleInPhase(RunPhase.RUNNING, 6_900, () -> machine.getAgent().hung = true);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        9_000,
+        () -> fleet.listProcesses(SimulatedWorker.class).forEach(worker -> worker.hung = true));
+    run.scheduleInPhase(RunPhase.RUNNING, 17_000, () -> machine.getAgent().hung = false);
+
+    run.awaitEnd();
+
+    assertThat(run.readLog().getFaults().getFirst().effective()).as(simulator::formatTrace).isTrue();
+    assertThat(run.checkStoredHistory().run().coverage().effectiveFaultCount()).isZero();
+  }
+
   private void crashCoordinatorAndWorkersAfterEffect(SimulatedRun run) {
     if (run.effectMillisByFaultId.isEmpty()) {
       simulator.scheduleAction(1, () -> crashCoordinatorAndWorkersAfterEffect(run));

@@ -46,6 +46,7 @@ record ClusterWorkload(
    * @param skipped whether it left the plan
    * @param durationMillis the time until its heal, but at most the scheduled duration, or the lease
    *     of a network fault
+   * @param latenessMillis at most how long after its scheduled start it was applied
    */
   record PlannedFault(
       int id,
@@ -53,7 +54,8 @@ record ClusterWorkload(
       FaultKind kind,
       boolean effective,
       boolean skipped,
-      long durationMillis) {}
+      long durationMillis,
+      long latenessMillis) {}
 
   static List<ClusterWorkload> listWorkloads(
       TestConfiguration configuration, RunLog log, RunDuration duration) {
@@ -125,7 +127,10 @@ record ClusterWorkload(
               skipped,
               log.hasReleasedRules()
                   ? fault.durationMillis()
-                  : measureDurationMillis(fault, record, log, duration)));
+                  : measureDurationMillis(fault, record, log, duration),
+              log.hasReleasedRules() || record == null || record.timing() == null
+                  ? 0
+                  : record.timing().applicationLatenessMillis()));
     }
     return faults;
   }

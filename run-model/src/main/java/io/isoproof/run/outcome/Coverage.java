@@ -61,7 +61,8 @@ public record Coverage(
                   faultTimes,
                   workload.selectTimeline(fault.id()),
                   duration.actualMillis(),
-                  options.timeoutMillis());
+                  options.timeoutMillis())
+              && !isDelayedPastLoad(fault, workload);
       if (schedule.specification().role() == TargetRole.DATABASE
           && !(fault.skipped() && excusesSkips)
           && (effective || schedule.startMillis() < dueMillis)) {
@@ -121,6 +122,20 @@ public record Coverage(
                 Math.min(blocked.startMillis() - observedMillis, workloadMillis - timeoutMillis),
                 Math.min(blocked.endMillis(), workloadMillis) + timeoutMillis),
             Level.TRANSACTIONS_ENDED);
+  }
+
+  /** Returns whether the fault was late, and no worker ran near the time of its effect. */
+  private static boolean isDelayedPastLoad(PlannedFault fault, ClusterWorkload workload) {
+    long marginMillis = WorkloadTimeline.MIN_OBSERVED_MILLIS;
+    long effectMillis =
+        Math.min(
+            fault.schedule().startMillis() + fault.latenessMillis(),
+            workload.duration().actualMillis() - WorkloadTimeline.REPORT_DELAY_MILLIS);
+    return fault.latenessMillis() > marginMillis
+        && !workload
+            .selectTimeline(fault.id())
+            .hasActivity(
+                new Interval(effectMillis - marginMillis, effectMillis + marginMillis), Level.RUNNING);
   }
 
   /** Returns the sums of the counts, and the longer outage. */
