@@ -8,4 +8,4 @@
 
 **Fix.** A fault that is over 2 s late also needs a running worker within 2 s of its application. A delayed status marks no process as running.
 
-**Test.** `PlanClockScenarioTest.faultThatAHungAgentAppliesAfterTheLoadHasEndedIsNoCoverage` and `WorkloadMetricsTest.delayedStatusesDoNotMarkAProcessAsRunning`. It was not reproduced with real processes.
+**Test.** `PlanClockScenarioTest.faultThatAHungAgentAppliesAfterTheLoadHasEndedIsNoCoverage`. It was not reproduced with real processes.

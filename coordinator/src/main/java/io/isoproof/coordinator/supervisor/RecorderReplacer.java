@@ -223,13 +223,16 @@ final class RecorderReplacer {
     if (context.log().getEpoch() > 0
         || statuses.stream().anyMatch(status -> status.epoch() > 0)
         || isMajority(statuses, RecorderStatus::complete)
+        || context.fleet().listConnectedAgents().stream()
+            .anyMatch(AgentSession::knowsOtherCoordinator)
         || (hasPredecessor && statuses.stream().anyMatch(RecorderStatus::complete))) {
       return false;
     }
+    // A standby that reaches only its own agent may have been cut off before the first epoch.
     List<AgentSession> serving = listServingAgents();
     return !hasPredecessor
         || (!context.host().isFinishRequested()
-            && !serving.isEmpty()
+            && serving.size() > 1
             && serving.stream().allMatch(agent -> agent.getDescription().epoch() == 0));
   }
 

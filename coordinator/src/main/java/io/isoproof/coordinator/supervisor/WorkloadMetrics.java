@@ -120,8 +120,9 @@ final class WorkloadMetrics {
     boolean hasSweepCounts =
         status.phase() == WorkerStatus.Phase.SWEEPING || status.lastResult() != null;
     boolean isDelayed = recordArrival(status.streamId(), nowMillis, isFirstAfterTakeover);
-    if (!isDelayed && ((status.phase() == WorkerStatus.Phase.RUNNING && !status.recordingStalled())
-        || (!hasSweepCounts && counts.computeTotal() > previous.computeTotal()))) {
+    if (!isDelayed
+        && ((status.phase() == WorkerStatus.Phase.RUNNING && !status.recordingStalled())
+            || (!hasSweepCounts && counts.computeTotal() > previous.computeTotal()))) {
       cluster.runningStreams.add(status.streamId());
     }
     Counts increment = counts.addScaled(previous, -1);

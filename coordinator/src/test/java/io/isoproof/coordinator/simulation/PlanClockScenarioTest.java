@@ -193,11 +193,17 @@ class PlanClockScenarioTest {
         RunPhase.RUNNING,
         9_000,
         () -> fleet.listProcesses(SimulatedWorker.class).forEach(worker -> worker.hung = true));
-    run.scheduleInPhase(RunPhase.RUNNING, 17_000, () -> machine.getAgent().hung = false);
+    // The worker's agent hangs too, so its statuses arrive at the time of the effect.
+    List<SimulatedMachine> machines = List.of(machine, fleet.getMachine("worker-1"));
+    run.scheduleInPhase(RunPhase.RUNNING, 6_900, () -> machines.getLast().getAgent().hung = true);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 17_000, () -> machines.forEach(each -> each.getAgent().hung = false));
 
     run.awaitEnd();
 
-    assertThat(run.readLog().getFaults().getFirst().effective()).as(simulator::formatTrace).isTrue();
+    assertThat(run.readLog().getFaults().getFirst().effective())
+        .as(simulator::formatTrace)
+        .isTrue();
     assertThat(run.checkStoredHistory().run().coverage().effectiveFaultCount()).isZero();
   }
 

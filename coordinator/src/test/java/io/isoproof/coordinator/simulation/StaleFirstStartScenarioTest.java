@@ -8,7 +8,9 @@ import io.isoproof.run.schedule.ScheduleOptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A coordinator has missed everything since the recorders' first start, so it knows of no epoch. */
+/**
+ * A coordinator has missed everything since the recorders' first start, so it knows of no epoch.
+ */
 class StaleFirstStartScenarioTest {
   private final Simulator simulator = new Simulator(1);
   private final SimulatedFleet fleet =
@@ -27,7 +29,8 @@ class StaleFirstStartScenarioTest {
 
   @Test
   void cutOffStandbyMovesNoRecorder() {
-    runAfterMessage("machine-2: standing by", () -> failMachine("machine-2", FailureKind.PARTITION));
+    runAfterMessage(
+        "machine-2: standing by", () -> failMachine("machine-2", FailureKind.PARTITION));
 
     run.awaitEnd();
 

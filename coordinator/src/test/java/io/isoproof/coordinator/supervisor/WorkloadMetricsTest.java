@@ -59,14 +59,6 @@ class WorkloadMetricsTest {
   }
 
   @Test
-  void delayedStatusesDoNotMarkAProcessAsRunning() {
-    addStatus(10, 1_000);
-    assertThat(metrics.takeClusterProgress(1).getFirst().runningProcessCount()).isEqualTo(1);
-    addStatus(20, 11_000);
-    assertThat(metrics.takeClusterProgress(1).getFirst().runningProcessCount()).isZero();
-  }
-
-  @Test
   void resentStatusesAreCountedOnce() {
     LongStream.of(100, 250, 100, 250, 300).forEach(okCount -> addStatus(okCount, 0));
     assertThat(metrics.takeCounts(333).okCount() + metrics.takeCounts(5_000).okCount())

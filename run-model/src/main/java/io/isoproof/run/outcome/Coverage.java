@@ -135,7 +135,8 @@ public record Coverage(
         && !workload
             .selectTimeline(fault.id())
             .hasActivity(
-                new Interval(effectMillis - marginMillis, effectMillis + marginMillis), Level.RUNNING);
+                new Interval(effectMillis - marginMillis, effectMillis + marginMillis),
+                Level.RUNNING);
   }
 
   /** Returns the sums of the counts, and the longer outage. */
