@@ -125,7 +125,8 @@ final class SimulatedProcessControl implements ProcessControl {
       throw new IOException("Broken pipe");
     }
     if (message instanceof WorkerRequest.Start start) {
-      run.observeWorkerStart(start.originClockMillis());
+      run.observeWorkerStart(
+          start.originClockMillis() - machine.getClockMillis() + run.simulator.getNowMillis());
       run.lastStartLagMillis = start.lagMillis();
     }
     process.receiveMessage(message);
@@ -198,6 +199,11 @@ final class SimulatedProcessControl implements ProcessControl {
   @Override
   public boolean pollServerExit() {
     return false;
+  }
+
+  @Override
+  public boolean isPortClosed() {
+    return isAlive() && !((SimulatedNode) process).isListening();
   }
 
   @Override
