@@ -11,6 +11,9 @@ public final class ActivityTracker {
   /** After a longer interval between statuses, as in a pause, the commit times are unknown. */
   private static final long MAX_STATUS_INTERVAL_MILLIS = 4_000;
 
+  /** A longer interval between statuses may include a short pause, which is no outage. */
+  private static final long MAX_TIMELY_INTERVAL_MILLIS = 1_250;
+
   /**
    * A record spans this fraction of the time so far, which gives under 140 records in two hours.
    */
@@ -67,6 +70,9 @@ public final class ActivityTracker {
           status.appendOkCount() > lastAppendOkCount && readOkCount == lastReadOkCount;
       findLevel(status).ifPresent(level -> addPeriod(nowMillis, level, lacksReads));
       pendingAppendOkCount += status.appendOkCount() - lastAppendOkCount;
+      if (nowMillis - lastStatusMillis > MAX_TIMELY_INTERVAL_MILLIS) {
+        commitSpans.addStall(originClockMillis + lastStatusMillis, status.clockMillis());
+      }
     }
     lastStatusMillis = nowMillis;
     lastTransactionCount = status.countTransactions();

@@ -27,6 +27,13 @@ public final class CommitSpans {
     lastCommitMillis = Math.max(lastCommitMillis, clockMillis);
   }
 
+  /** Counts a time in which the process may have been suspended, unless an outage preceded it. */
+  synchronized void addStall(long startClockMillis, long endClockMillis) {
+    if (hasCommit && startClockMillis - lastCommitMillis < MIN_GAP_MILLIS) {
+      closedSpans.add(new Span(startClockMillis, endClockMillis));
+    }
+  }
+
   /**
    * Returns the spans since the previous call, measured from {@code originClockMillis}. The last
    * one is repeated by the next call, because it can still grow.

@@ -30,7 +30,10 @@ public record WorkerActivity(
    */
   public record Period(long startMillis, long endMillis, Level level, boolean lacksReads) {}
 
-  /** A half-open range of times from one commit to another, without a gap of a second. */
+  /**
+   * A half-open range of times from one commit to another without a gap of a second, or a short
+   * stall of the process.
+   */
   public record Span(long startMillis, long endMillis) {}
 
   public String encodeJson() {

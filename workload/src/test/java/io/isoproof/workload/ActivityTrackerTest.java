@@ -71,6 +71,7 @@ class ActivityTrackerTest {
     commitSpans.addCommit(899);
     addStatus(1, Phase.RUNNING, 3, 3, false);
     commitSpans.addCommit(1_899);
+    addStatus(2, Phase.RUNNING, 4, 4, false);
     commitSpans.addCommit(2_899);
     addStatus(3, Phase.RUNNING, 5, 5, false);
 
@@ -78,7 +79,20 @@ class ActivityTrackerTest {
         .map(WorkerActivity::commitSpans)
         .containsExactly(
             List.of(new Span(5_100, 5_901)),
+            List.of(new Span(5_100, 6_900)),
             List.of(new Span(5_100, 6_900), new Span(7_899, 7_900)));
+  }
+
+  @Test
+  void shortPauseIsNoOutageUnlessItFollowsOne() {
+    commitSpans.addCommit(900);
+    addStatus(1, Phase.RUNNING, 1, 1, false);
+    addStatus(4, Phase.RUNNING, 1, 1, false);
+    addStatus(7, Phase.RUNNING, 1, 1, false);
+
+    assertThat(records)
+        .flatMap(WorkerActivity::commitSpans)
+        .containsOnly(new Span(5_900, 5_901), new Span(6_000, 9_000));
   }
 
   @Test

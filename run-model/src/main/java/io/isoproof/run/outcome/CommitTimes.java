@@ -16,13 +16,19 @@ final class CommitTimes {
   private final NavigableMap<Long, Integer> countChangeByMillis = new TreeMap<>();
 
   void addActivity(WorkerActivity activity) {
-    if (activity.commitSpans() == null) {
+    if (activity.commitSpans() == null || activity.commitSpans().isEmpty()) {
       return;
     }
     activity.commitSpans().forEach(span -> spans.addInterval(span.startMillis(), span.endMillis()));
+    // Before its first commit, a process may still be starting its clients.
+    long firstMillis =
+        activity.commitSpans().stream()
+            .mapToLong(WorkerActivity.Span::startMillis)
+            .min()
+            .orElseThrow();
     for (WorkerActivity.Period period : activity.periods()) {
-      countChangeByMillis.merge(period.startMillis(), 1, Integer::sum);
-      countChangeByMillis.merge(period.endMillis(), -1, Integer::sum);
+      countChangeByMillis.merge(Math.max(firstMillis, period.startMillis()), 1, Integer::sum);
+      countChangeByMillis.merge(Math.max(firstMillis, period.endMillis()), -1, Integer::sum);
     }
   }
 

@@ -721,6 +721,16 @@ class CheckOutcomeTest {
   }
 
   @Test
+  void reportWithTheFirstCommitIsNoOutage() {
+    LoggedRun run = new LoggedRun("faults=none", "workload.processes=1", "health.max-outage=2s");
+    run.appendsCommit = second -> second >= 2;
+    run.listCommitSpans =
+        second -> second < 2 ? List.of() : List.of(new WorkerActivity.Span(2_900, 60_000));
+
+    verifyPass(run);
+  }
+
+  @Test
   void faultDuringTheOutageOfAnotherCounts() {
     LoggedRun run =
         new LoggedRun(
