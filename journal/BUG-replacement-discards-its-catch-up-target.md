@@ -20,6 +20,8 @@ Now a recorder that is replaced at its first location runs a `ReplacedDiskSource
 
 **Cost.** A summary has one more number. A lost majority that includes such a replacement ends the run after `timeouts.recorder-majority` instead of at once.
 
-**Limit.** The reports and the first location are kept in memory. After a second move, a restart of the replacement or of the intact peers, or a takeover, two of three recorders have lost data, which exceeds guarantee P1, and the run is `unknown`. So it is if a running writer knows of a batch that only the replaced disk has.
+An independent tester of this fix rebooted the replaced machine with an old disk, and a correct store got `garbage-read`. So only a disk with its watermark is offered.
+
+**Limit.** The reports, the watermark and the first location are kept in memory. After a reboot of the replaced machine, a second move, a restart of the replacement or of the intact peers, or a takeover, two of three recorders have lost data, which exceeds guarantee P1, and the run is `unknown`. So it is if a running writer knows of a batch that only the replaced disk has.
 
 **Test.** `ReplacementCatchUpTest`, `RecorderReplacementScenarioTest.replacedRecorderIsStartedAgainWhileItsReplacementReportsALostMajority`, and `SimulationTest.noMajorityVotesWithoutAnAcknowledgedBatchAfterMostDisksAreLost`.

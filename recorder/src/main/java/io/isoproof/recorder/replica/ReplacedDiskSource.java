@@ -34,7 +34,8 @@ public final class ReplacedDiskSource implements StateMachine {
     this.storage = storage;
     this.environment = environment;
     group = storage.getState().group();
-    complete = watermark.confirmsCompleteDisk(index, storage);
+    // After a reboot, nothing shows that the disk is not an old copy.
+    complete = watermark.confirmsCompleteDisk(index, storage) && watermark.readValue().isPresent();
     summaryNanos = environment.readTimerNanos();
   }
 

@@ -38,6 +38,7 @@ final class ReplacementCatchUpTest {
     CompletableFuture<?> acquisition = session.acquireEpoch();
     runWithOnly(0, 1, 2, client.id);
     assertThat(acquisition).isCompleted();
+    recorders.get(0).copyDisk();
     recorders.get(2).copyDisk();
     CompletableFuture<?> append = session.append(BatchEncoder.encodeControlRecord("{}"));
     runWithOnly(0, 2, client.id);
@@ -92,6 +93,16 @@ final class ReplacementCatchUpTest {
     runWithOnly(0, 1, 2, replacementId);
 
     assertThatAllRecordersServeTheBatch();
+  }
+
+  @Test
+  void ignoresAReplacedDiskThatMayBeOldAfterAReboot() {
+    machines.all.getFirst().restartWithOldDisk();
+    recorders.get(2).restartWithEmptyDisk();
+    runWithOnly(1, 2, replacementId);
+    runWithOnly(0, 1, 2, replacementId);
+
+    assertThat(recorders.get(0).getState()).isEqualTo(State.MAJORITY_LOST);
   }
 
   @Test
