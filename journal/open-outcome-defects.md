@@ -17,6 +17,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | Defect | Test |
 |---|---|
 | `log-patterns` can match a line from before the run if a start command writes it again, as when it trims the log, and the line has no leading timestamp. | `LogFollowerTest.earlierLineOfATrimmedLogDoesNotMatch` |
+| `max-outage` counts the time that a worker process needs to start its client program or driver, so the limit must exceed that time. | `TutorialTest.slowStartOfTheClientProgramIsNoOutage` |
 | A server that handles SIGTERM without exiting fails its stop if its wrapper stops it without a signal. | `CleanStopTest.serverThatItsWrapperStopsWithoutASignalStopsCleanly` |
 | The wrapper `set -e; server & trap 'kill $!' EXIT; wait` fails every stop, because its `kill` does. | `CleanStopTest.exitTrapThatKillsTheExitedServerStopsCleanly` |
 | If a node's start command launches a shared service manager, a fault on that node also hits the daemons of services that are no node, and those that another node's service starts before its start command returns. | `DaemonMembershipTest.killExcludesADaemonOfAnotherServiceOfTheManager` |
@@ -40,9 +41,12 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 - On a full copy-on-write disk, a managed service can outlive the run if its agent lacks permission for `prlimit` on it, or dies during the start command.
 - With the root and a cell's coordinators down, `fetch` once missed replacement recorders. `CellPlacementQuery` asks only for the coordinators' manifests.
 - The sweep lists keys at most three times, so an indeterminate append that only the last rereads reveal could hide a missing one.
+- One schedule with overlapping failures of two recorders, from a changed generator, skipped a fault without a known reason.
 - A standby that is cut off with a second agent before the first epoch can move a recorder as at a first start.
 - One starved run, which was `unknown` anyway, reported an outage of 13.2 s for a database that never failed. Another had 12 unread exit codes after an agent's crash.
 - If recorders of an earlier release still run, `heal` gives `unknown` after 180 s without naming the version.
+- A worker process that moves back to the agent of its former process was twice seen to start twice, which may shorten a measured outage.
+- A log pattern with `^` misses a line that follows an unterminated one and a hole of NUL bytes.
 - `heal` of an unfinished local run of the second release once reported lost machines.
 
 ## Random schedules
@@ -70,6 +74,14 @@ Every batch of fresh seeds under the stricter oracle:
 | 0b27bfea, with e5f65f1d and 3027e287 | 22,900 | 3 |
 | bd0c27fc | 8,700 | 0 |
 | dadf5a12 | 100,000 | 18 |
+| 77b7f228 | 44,900 | 6 |
+| 5a83aa69 | 40,000 | 5 |
+| dcc46690, partly with uncommitted fixes | 70,000 | 8 |
+| 5069ccae, with uncommitted fixes | 27,000 | 5 |
+| defb0a1d and later, half with overlapping failures of two recorders | 9,000 | 2 |
+| 85e34d40 | 21,100 | 3 |
+| 6a0fb687 | 2,500 | 0 |
+| About 274fbedd | 37,300 | 2 |
 
 Each diagnosed violation led to a fix of the product or of the oracle, or to a known issue.
 
@@ -78,6 +90,7 @@ Each diagnosed violation led to a fix of the product or of the oracle, or to a k
 An independent reviewer read each changed test and oracle. These remain weaker than they should be:
 
 - The simulator's oracle lets a hung agent delay a step for as long as that lasts in a local run, on the machine of a coordinator without a standby, and beside a long failure of another machine with the same role. It does not check a fault's lateness near a full disk, near most fixed faults, or near a failure of a coordinator, of its nodes' machines or of two recorders.
+- The oracle's `mayLoseCommit` lets a server that exits after a commit pass if any part of the harness fails within 5 s.
 - About 1 in 1,000 schedules reaches the limit on skipped faults. The simulator [caught 19 of 20 planted defects](run-simulator.md#twenty-defects-from-an-independent-reviewer) before its oracle was tightened, and they were not planted again.
 - The tests of the reference store's stale reads use 1,000 ms of staleness; only `ClockAuditTest` has the default of 50 ms. `TutorialTest` counts only the crashes that follow an observed commit, so it can see more than one. The examples' races are not run for their shipped durations.
 - `ClockAuditTest` waits for fast transactions, so it can time out on an overloaded machine.

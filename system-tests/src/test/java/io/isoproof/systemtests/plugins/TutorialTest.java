@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows docs/tutorial.md against a real Redis server, in a copy outside the repository. */
 @Requires(Prerequisite.REDIS)
@@ -93,6 +94,25 @@ class TutorialTest {
       run.awaitExit(1);
 
       assertThat(run.getDirectory().resolve("proofs/garbage-read-1.json")).exists();
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  @ExpectedToFail(
+      value = "a client's start counts as running",
+      withExceptions = AssertionError.class)
+  void slowStartOfTheClientProgramIsNoOutage() throws Exception {
+    Path testFile = tutorialCopy.resolve("python/redis.yaml");
+    try (TestRun run =
+        new TestRun(
+            testFile.resolveSibling("slow-client"),
+            Files.readString(testFile)
+                .replace("client-command: exec", "client-command: sleep 6; exec"),
+            "--duration=20s",
+            "--set=faults=none",
+            "--set=health.max-outage=3s")) {
+      run.awaitExit(0);
     }
   }
 
