@@ -1,18 +1,11 @@
 package io.isoproof.workload;
 
 /**
- * The workload's transactions that committed through {@code node} between two statuses of a worker
- * process. The times are the transactions' starts, on the machine's monotonic clock.
+ * The last started of the workload's transactions that {@code node} is known to have committed
+ * between two statuses of a worker process. The times are on the machine's monotonic clock.
  */
-public record NodeCommits(String node, long firstStartMillis, long lastStartMillis) {
-  public NodeCommits(String node, long startMillis) {
-    this(node, startMillis, startMillis);
-  }
-
+public record NodeCommits(String node, long lastStartMillis, long lastEndMillis) {
   public NodeCommits mergeCommits(NodeCommits other) {
-    return new NodeCommits(
-        node,
-        Math.min(firstStartMillis, other.firstStartMillis),
-        Math.max(lastStartMillis, other.lastStartMillis));
+    return other.lastStartMillis > lastStartMillis ? other : this;
   }
 }

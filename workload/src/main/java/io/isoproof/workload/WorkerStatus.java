@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param workloadMillis the time since the run's workload began, or 0 before this process joins it
  * @param hasReceivedRequest if true, the process ignores any further {@link WorkerRequest.Start}
  * @param recordedBatchCount this stream's batches that a majority has acknowledged
- * @param nodeCommits one entry for each node with a commit since the previous line
+ * @param nodeCommits one entry for each node with a known commit since the previous line
  */
 public record WorkerStatus(
     int streamId,

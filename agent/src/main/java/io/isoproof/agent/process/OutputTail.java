@@ -71,7 +71,7 @@ final class OutputTail {
             .replace(PLACEHOLDER, Texts.takeSuffix(output, ProcessEvent.QUOTED_OUTPUT_LENGTH)),
         event.exitCode(),
         output,
-        event.portClosedMillis());
+        event.portClosedMillis(), event.previousExitMillis());
   }
 
   private String redactText(String text) {

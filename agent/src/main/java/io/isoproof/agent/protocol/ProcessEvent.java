@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param output the end of an exited process's output, from which a plugin tells the cause
  * @param portClosedMillis for {@link Kind#START_FAILED}, the time on the clock of {@code id} until
  *     which the incarnation is known not to have listened on the node's port
+ * @param previousExitMillis for {@link Kind#START_FAILED}, the time on the clock of {@code id} from
+ *     which no earlier incarnation has run
  */
 public record ProcessEvent(
     long id,
@@ -22,7 +24,7 @@ public record ProcessEvent(
     String description,
     @Nullable Integer exitCode,
     String output,
-    @Nullable Long portClosedMillis) {
+    @Nullable Long portClosedMillis, @Nullable Long previousExitMillis) {
 
   /** How much of the end of {@code output} an exit's {@code description} quotes. */
   public static final int QUOTED_OUTPUT_LENGTH = 600;

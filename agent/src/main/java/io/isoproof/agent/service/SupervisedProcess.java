@@ -40,6 +40,12 @@ final class SupervisedProcess {
   /** Whether the last write of the record failed. */
   private volatile boolean storedRecordIsStale;
 
+  /** When all processes of the latest incarnation had exited, or null if that is not known. */
+  private @Nullable Long exitMillis;
+
+  /** No incarnation before the latest one has run since this time. */
+  private long previousExitMillis;
+
   private long lastEventId = Long.MIN_VALUE;
 
   /** Whether the transitions describe what happened before this agent incarnation started. */
@@ -55,6 +61,7 @@ final class SupervisedProcess {
     this.control = control;
     this.clockMillis = clockMillis;
     this.onEvent = onEvent;
+    previousExitMillis = clockMillis.getAsLong();
     startInterrupted = control.hasInterruptedStart();
     lastLaunchMillis = clockMillis.getAsLong() - MIN_RESTART_INTERVAL.toMillis();
     portObserver = new PortObserver(clockMillis, control::isPortClosed);
@@ -143,6 +150,8 @@ final class SupervisedProcess {
 
   private void launchProcess(ProcessRecord launched) throws IOException {
     lastLaunchMillis = clockMillis.getAsLong();
+    previousExitMillis = exitMillis == null ? lastLaunchMillis : exitMillis;
+    exitMillis = null;
     control.launchProcess(
         launched.request(),
         current == null,
@@ -207,7 +216,7 @@ final class SupervisedProcess {
             description,
             exitCode,
             output,
-            kind == Kind.START_FAILED ? portObserver.getClosedMillis() : null));
+            kind == Kind.START_FAILED ? portObserver.getClosedMillis() : null, kind == Kind.START_FAILED ? previousExitMillis : null));
   }
 
   /** Changes the state even if the disk is full, because healing and sealing must go on. */
@@ -297,6 +306,7 @@ final class SupervisedProcess {
 
   /** Journals a failed stop, and describes any. Only the plugin's own timeout can be exceeded. */
   private String recordStopResult(StopResult result, Duration timeout) {
+    exitMillis = clockMillis.getAsLong();
     ProcessRecord process = getRecord().withStopPending(false);
     if (result.timedOut()) {
       String description =
@@ -377,6 +387,7 @@ final class SupervisedProcess {
       return;
     }
     control.killProcess(() -> {});
+    exitMillis = clockMillis.getAsLong();
     OptionalInt exitCode = control.awaitExitCode();
     if (process.usesPipes() && exitCode.orElse(-1) == 0) {
       updateRecord(process.withState(State.STOPPED));
@@ -412,7 +423,9 @@ final class SupervisedProcess {
     if (!enterFaultState(State.DOWN, faultId, false)) {
       return describeOverlap();
     }
-    return "killed " + formatProcessCount(control.killProcess(onSignalled));
+    String description = "killed " + formatProcessCount(control.killProcess(onSignalled));
+    exitMillis = clockMillis.getAsLong();
+    return description;
   }
 
   synchronized String applyCleanStop(long faultId, Runnable onExitRequested) throws IOException {

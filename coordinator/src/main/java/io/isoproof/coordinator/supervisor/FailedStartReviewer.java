@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a restarted server that exited before it was marked ready had completed its
@@ -16,7 +17,7 @@ final class FailedStartReviewer {
   /** What is known about the server at its exit. */
   enum Progress {
     STARTING,
-    /** A transaction had committed through it. */
+    /** It had committed a transaction that no other node or incarnation can have served. */
     COMMITTED,
     /** It may have listened on its port while its readiness could not be checked. */
     UNCHECKED
@@ -24,15 +25,6 @@ final class FailedStartReviewer {
 
   /** The error of a comparison between a commit's time and an event's. */
   private static final long CLOCK_TOLERANCE_MILLIS = 250;
-
-  /** A server may open its port and close it again between two polls of its agent. */
-  private static final long PORT_POLL_TOLERANCE_MILLIS = 500;
-
-  /**
-   * A driver that fails over without {@code setNode} credits a node with the commits of others. So
-   * commits count only if there are none for this long before and after the port was open.
-   */
-  private static final long FAILOVER_WINDOW_MILLIS = 2_000;
 
   /** A ready server is marked within this time, unless its checks are blocked. */
   private static final long MARK_DELAY_MILLIS = 1_000;
@@ -43,15 +35,17 @@ final class FailedStartReviewer {
   /** How long after an exit a silent worker process is awaited, in a small fleet. */
   private static final long STATUS_TIMEOUT_MILLIS = 4_000;
 
-  private record Exit(long eventId, long exitMillis, long portClosedMillis, boolean unchecked) {}
+  /** No other incarnation ran from {@code previousExitMillis} to {@code downUntilMillis}. */
+  private record Exit(long eventId, long exitMillis, long previousExitMillis, long downUntilMillis, boolean unchecked) {
+    Exit withDownUntilMillis(long millis) {
+      return new Exit(eventId, exitMillis, previousExitMillis, millis, unchecked);
+    }
+  }
 
   private final NodeCommitTracker commits;
   private final long coordinatorStartMillis;
   private final Map<String, Exit> pendingExitsByNode = new HashMap<>();
   private final Map<String, Long> blockedMillisByNode = new HashMap<>();
-
-  /** When the last incarnation that did not fail in its start was stopped or exited. */
-  private final Map<String, Long> downMillisByNode = new HashMap<>();
 
   FailedStartReviewer(NodeCommitTracker commits, long coordinatorStartMillis) {
     this.commits = commits;
@@ -64,11 +58,8 @@ final class FailedStartReviewer {
   }
 
   /** Call it once for each event that is logged. */
-  void recordEvent(String node, ProcessEvent event, long offsetMillis) {
+  void recordEvent(String node) {
     pendingExitsByNode.remove(node);
-    if (event.kind() != ProcessEvent.Kind.START_FAILED) {
-      downMillisByNode.put(node, event.id() + offsetMillis);
-    }
   }
 
   /** Returns whether the node must stay down, so that no later incarnation commits. */
@@ -77,28 +68,31 @@ final class FailedStartReviewer {
   }
 
   /**
-   * Returns empty while statuses of worker processes are awaited.
+   * Returns empty while statuses of worker processes or reports of the agent are awaited.
    *
+   * @param downReportMillis the time of the agent's report on the clock of {@code event}, or null if
+   *     a later incarnation may have started by then
    * @param offsetMillis the coordinator's clock minus that of {@code event}
    * @param reportDelayMillis how much longer than in a small fleet a status may take
    */
   Optional<Progress> reviewExit(
-      String node, ProcessEvent event, long offsetMillis, long nowMillis, long reportDelayMillis) {
+      String node, ProcessEvent event, @Nullable Long downReportMillis, long offsetMillis, long nowMillis, long reportDelayMillis) {
     Exit exit = pendingExitsByNode.get(node);
     if (exit == null || exit.eventId() != event.id()) {
       exit = createExit(node, event, offsetMillis, nowMillis);
-      pendingExitsByNode.put(node, exit);
     }
-    boolean hasCommitted = hasCommitted(node, exit);
-    long endMillis =
-        exit.exitMillis() + (hasCommitted ? FAILOVER_WINDOW_MILLIS : CLOCK_TOLERANCE_MILLIS);
-    long timeoutMillis = STATUS_TIMEOUT_MILLIS + reportDelayMillis;
-    if (nowMillis - exit.exitMillis() < timeoutMillis
-        && commits.hasLastStatus(exit.exitMillis() - timeoutMillis, endMillis)) {
-      return Optional.empty();
+    if (downReportMillis != null) {
+      exit = exit.withDownUntilMillis(downReportMillis + offsetMillis);
     }
-    if (hasCommitted) {
+    pendingExitsByNode.put(node, exit);
+    if (commits.hasCommit(node, exit.previousExitMillis() + CLOCK_TOLERANCE_MILLIS, exit.downUntilMillis() - CLOCK_TOLERANCE_MILLIS)) {
       return Optional.of(Progress.COMMITTED);
+    }
+    long endMillis = exit.exitMillis() + CLOCK_TOLERANCE_MILLIS;
+    long timeoutMillis = STATUS_TIMEOUT_MILLIS + reportDelayMillis;
+    boolean awaitsAgent = downReportMillis != null && exit.downUntilMillis() < endMillis + CLOCK_TOLERANCE_MILLIS;
+    if (nowMillis - exit.exitMillis() < timeoutMillis && (awaitsAgent || commits.hasLastStatus(exit.exitMillis() - timeoutMillis, endMillis))) {
+      return Optional.empty();
     }
     return Optional.of(exit.unchecked() ? Progress.UNCHECKED : Progress.STARTING);
   }
@@ -114,17 +108,8 @@ final class FailedStartReviewer {
     return new Exit(
         event.id(),
         exitMillis,
-        exitMillis - openMillis,
+        exitMillis - (event.id() - requireNonNullElse(event.previousExitMillis(), event.id())),
+        exitMillis,
         !event.timeKnown() || (wasBlocked && openMillis >= MIN_OPEN_MILLIS));
-  }
-
-  private boolean hasCommitted(String node, Exit exit) {
-    long downMillis = downMillisByNode.getOrDefault(node, Long.MIN_VALUE) + CLOCK_TOLERANCE_MILLIS;
-    long fromMillis = Math.max(downMillis, exit.portClosedMillis() - PORT_POLL_TOLERANCE_MILLIS);
-    long toMillis = exit.exitMillis() + CLOCK_TOLERANCE_MILLIS;
-    return commits.hasCommit(node, fromMillis, toMillis)
-        && !commits.hasCommit(
-            node, Math.max(downMillis, fromMillis - FAILOVER_WINDOW_MILLIS), fromMillis)
-        && !commits.hasCommit(node, toMillis, exit.exitMillis() + FAILOVER_WINDOW_MILLIS);
   }
 }

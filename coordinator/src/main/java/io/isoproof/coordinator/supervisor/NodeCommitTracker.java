@@ -6,17 +6,17 @@ import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.WorkerStatus;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
- * Keeps the start times of transactions that committed through each node, on the coordinator's
- * clock. It has the first and the last of each worker status. Owned by the event loop.
+ * Keeps the start and end times of transactions that each node is known to have committed, on the
+ * coordinator's clock. It has the last of each worker status. Owned by the event loop.
  */
 public final class NodeCommitTracker {
   private static final long RETENTION_MILLIS = 120_000;
 
-  private final Map<String, NavigableSet<Long>> startMillisByNode = new HashMap<>();
+  private final Map<String, NavigableMap<Long, Long>> commitsByNode = new HashMap<>();
   private final Map<Integer, Long> statusMillisByStream = new HashMap<>();
 
   /** Must get every report: after a takeover, the first ones have the undelivered statuses. */
@@ -29,17 +29,15 @@ public final class NodeCommitTracker {
   private void addStatus(WorkerStatus status, long offsetMillis) {
     statusMillisByStream.merge(status.streamId(), status.clockMillis() + offsetMillis, Math::max);
     for (NodeCommits commits : status.nodeCommits()) {
-      NavigableSet<Long> startMillis = getStartMillis(commits.node());
-      startMillis.add(commits.firstStartMillis() + offsetMillis);
-      startMillis.add(commits.lastStartMillis() + offsetMillis);
-      startMillis.headSet(startMillis.last() - RETENTION_MILLIS).clear();
+      NavigableMap<Long, Long> endByStart = getEndMillisByStart(commits.node());
+      endByStart.merge(commits.lastStartMillis() + offsetMillis, commits.lastEndMillis() + offsetMillis, Math::min);
+      endByStart.headMap(endByStart.lastKey() - RETENTION_MILLIS).clear();
     }
   }
 
-  /** Returns whether a commit started in the half-open range, which may be empty. */
+  /** Returns whether a commit started and ended in the half-open range, which may be empty. */
   boolean hasCommit(String node, long fromMillis, long toMillis) {
-    Long startMillis = getStartMillis(node).ceiling(fromMillis);
-    return startMillis != null && startMillis < toMillis;
+    return getEndMillisByStart(node).tailMap(fromMillis).values().stream().anyMatch(endMillis -> endMillis < toMillis);
   }
 
   /** Returns whether the last status of some worker process is in the half-open range. */
@@ -48,7 +46,7 @@ public final class NodeCommitTracker {
         .anyMatch(millis -> fromMillis <= millis && millis < toMillis);
   }
 
-  private NavigableSet<Long> getStartMillis(String node) {
-    return startMillisByNode.computeIfAbsent(node, _ -> new TreeSet<>());
+  private NavigableMap<Long, Long> getEndMillisByStart(String node) {
+    return commitsByNode.computeIfAbsent(node, _ -> new TreeMap<>());
   }
 }

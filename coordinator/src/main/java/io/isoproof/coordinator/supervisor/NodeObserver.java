@@ -168,7 +168,7 @@ final class NodeObserver {
         }
         continue;
       }
-      boolean isJournalLogged = logEvents(agent, observation, process.events(), agentMillis);
+      boolean isJournalLogged = logEvents(agent, observation, process, report.clockMillis(), agentMillis);
       observation.reportRunningMillis = context.loop().getRunningMillis();
       if (!isJournalLogged || agent.getReportAgeMillis() > MAX_REPORT_AGE_MILLIS) {
         continue;
@@ -200,12 +200,13 @@ final class NodeObserver {
 
   /** Returns false if an event and its successors wait for a later report. */
   private boolean logEvents(
-      AgentSession agent, Observation observation, List<ProcessEvent> events, long agentMillis) {
-    for (ProcessEvent event : events) {
+      AgentSession agent, Observation observation, ProcessStatus process, long reportMillis, long agentMillis) {
+    for (ProcessEvent event : process.events()) {
       if (stopping && event.kind() == ProcessEvent.Kind.STOPPED && event.timeKnown()) {
         continue;
       }
-      Progress progress = reviewStart(agent, observation, event, agentMillis).orElse(null);
+      boolean isStillDown = process.state() == ProcessStatus.State.EXITED && event.equals(process.events().getLast());
+      Progress progress = reviewStart(agent, observation, event, isStillDown ? reportMillis : null, agentMillis).orElse(null);
       if (progress == null) {
         return false;
       }
@@ -220,7 +221,7 @@ final class NodeObserver {
 
   /** Returns empty while the review of a failed restart awaits evidence. */
   private Optional<Progress> reviewStart(
-      AgentSession agent, Observation observation, ProcessEvent event, long agentMillis) {
+      AgentSession agent, Observation observation, ProcessEvent event, @Nullable Long downReportMillis, long agentMillis) {
     if (event.kind() != ProcessEvent.Kind.START_FAILED
         || !timeline.hasBeenUp(observation.node)
         || elapsedMillis.getAsLong() == 0
@@ -233,6 +234,7 @@ final class NodeObserver {
     return startReviewer.reviewExit(
         observation.node,
         event,
+        downReportMillis,
         nowMillis - agentMillis,
         nowMillis,
         context.fleet().getReportDelayMillis());
@@ -268,7 +270,7 @@ final class NodeObserver {
 
   private NodeChanged applyEvent(
       Observation observation, ProcessEvent event, Progress startProgress, long agentMillis) {
-    startReviewer.recordEvent(observation.node, event, context.getClockMillis() - agentMillis);
+    startReviewer.recordEvent(observation.node);
     long eventMillis = computeEventMillis(observation, event, agentMillis);
     NodeEvents.Meaning meaning = interpretEvent(observation, event, startProgress, agentMillis);
     NodeChanged change =

@@ -34,6 +34,23 @@ class RestartExitScenarioTest extends SweepScenario {
   }
 
   @Test
+  void exitAfterACommitThatWaitedForAConnectionFails() {
+    startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
+    run.database.connectionWaitMillis = 1_500;
+
+    awaitExit(Kind.UNHEALTHY, "committed a transaction after its restart");
+  }
+
+  @Test
+  @ExpectedToFail(value = "nothing shows which node committed", withExceptions = AssertionError.class)
+  void exitAfterACommitFailsIfTheClientDoesNotSetTheNode() {
+    startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
+    run.database.hidesFailover = true;
+
+    awaitOutcome(Kind.UNHEALTHY);
+  }
+
+  @Test
   void exitAfterACommitFailsDuringATakeover() {
     startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
     run.database.recoveryMillis = 4_500;

@@ -50,6 +50,9 @@ final class SimulatedDatabase {
   /** Whether an unpinned client fails over to the primary, and does not report who answered. */
   boolean hidesFailover;
 
+  /** How long before its commit a transaction started, as if it had waited for a connection. */
+  int connectionWaitMillis;
+
   /** How long the last node takes to apply what it has stored. */
   int lagMillis;
 

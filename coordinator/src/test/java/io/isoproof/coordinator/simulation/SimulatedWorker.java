@@ -239,10 +239,10 @@ final class SimulatedWorker extends SimulatedProcess {
     for (int index = 0; index < database.nodeCount; index++) {
       SimulatedNode node = database.getNode(index);
       boolean serves = canReach(node) && node.isServing() && database.hasQuorum(index);
-      if (serves || (node != null && database.hidesFailover)) {
+      if (serves && (!database.hidesFailover || database.nodeCount == 1)) {
         commitsByNode.merge(
             node.name,
-            new NodeCommits(node.name, machine.getClockMillis()),
+            new NodeCommits(node.name, machine.getClockMillis() - database.connectionWaitMillis, machine.getClockMillis()),
             NodeCommits::mergeCommits);
       }
       if (serves) {

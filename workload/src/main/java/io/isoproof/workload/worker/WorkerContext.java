@@ -8,6 +8,7 @@ import io.isoproof.history.SweepKind;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.workload.DatabaseHandles;
+import io.isoproof.api.Transaction;
 import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.SecretRedactor;
 import io.isoproof.workload.WorkerConfiguration;
@@ -75,14 +76,16 @@ final class WorkerContext {
   void recordCompletion(Invocation invocation, Completion completion) {
     log.addCompletion(invocation, completion);
     metrics.countTransaction(completion.outcome(), completion.timing().latencyMicros());
-    String node = completion.node();
-    if (completion.outcome() == Outcome.OK
-        && invocation.sweepKind == SweepKind.NONE
-        && node != null) {
-      long startMillis =
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime())
-              - TimeUnit.MICROSECONDS.toMillis(completion.timing().latencyMicros());
-      commitsByNode.merge(node, new NodeCommits(node, startMillis), NodeCommits::mergeCommits);
+  }
+
+  /** Notes that {@code transaction} of the workload has just committed, if its node is known. */
+  void recordCommit(Transaction transaction, long latencyMicros) {
+    // A driver may fail over from the assigned node without a call of setNode.
+    if (transaction.hasExplicitNode() || cluster.nodes().size() == 1) {
+      String node = transaction.getNode().name();
+      long endMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+      long startMillis = endMillis - TimeUnit.MICROSECONDS.toMillis(latencyMicros);
+      commitsByNode.merge(node, new NodeCommits(node, startMillis, endMillis), NodeCommits::mergeCommits);
     }
   }
 

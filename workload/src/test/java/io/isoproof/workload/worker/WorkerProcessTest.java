@@ -126,7 +126,24 @@ class WorkerProcessTest {
   }
 
   @Test
+  void statusHasNoCommitsOfANodeThatTheClientDidNotSet() throws Exception {
+    plugin.interceptor =
+        transaction -> {
+          if (transaction.getNode().index() == 0) {
+            transaction.setNode(NODES.getFirst());
+          }
+        };
+    startWorkload(2, 200);
+    waitUntil(() -> !nodeCommits.isEmpty());
+    exitProcess();
+
+    assertThat(writer.getCompletions()).anyMatch(completion -> "n2".equals(completion.node()));
+    assertThat(nodeCommits).extracting(NodeCommits::node).containsOnly("n1");
+  }
+
+  @Test
   void statusHasTheCommitTimesOfEachNodeOnTheMonotonicClock() throws Exception {
+    plugin.interceptor = transaction -> transaction.setNode(transaction.getNode());
     long startMillis = System.nanoTime() / 1_000_000;
     startWorkload(2, 200);
     waitUntil(() -> nodeCommits.stream().map(NodeCommits::node).distinct().count() == NODES.size());
@@ -134,9 +151,9 @@ class WorkerProcessTest {
     assertThat(nodeCommits)
         .allSatisfy(
             commits ->
-                assertThat(commits.lastStartMillis())
+                assertThat(commits.lastEndMillis())
                     .isBetween(
-                        Math.max(startMillis, commits.firstStartMillis()),
+                        Math.max(startMillis, commits.lastStartMillis()),
                         System.nanoTime() / 1_000_000));
   }
 
