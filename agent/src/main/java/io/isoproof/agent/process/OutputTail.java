@@ -71,7 +71,8 @@ final class OutputTail {
             .replace(PLACEHOLDER, Texts.takeSuffix(output, ProcessEvent.QUOTED_OUTPUT_LENGTH)),
         event.exitCode(),
         output,
-        event.portClosedMillis(), event.previousExitMillis());
+        event.portClosedMillis(),
+        event.previousExitMillis());
   }
 
   private String redactText(String text) {

@@ -24,7 +24,8 @@ public record ProcessEvent(
     String description,
     @Nullable Integer exitCode,
     String output,
-    @Nullable Long portClosedMillis, @Nullable Long previousExitMillis) {
+    @Nullable Long portClosedMillis,
+    @Nullable Long previousExitMillis) {
 
   /** How much of the end of {@code output} an exit's {@code description} quotes. */
   public static final int QUOTED_OUTPUT_LENGTH = 600;

@@ -216,7 +216,8 @@ final class SupervisedProcess {
             description,
             exitCode,
             output,
-            kind == Kind.START_FAILED ? portObserver.getClosedMillis() : null, kind == Kind.START_FAILED ? previousExitMillis : null));
+            kind == Kind.START_FAILED ? portObserver.getClosedMillis() : null,
+            kind == Kind.START_FAILED ? previousExitMillis : null));
   }
 
   /** Changes the state even if the disk is full, because healing and sealing must go on. */

@@ -36,7 +36,12 @@ final class FailedStartReviewer {
   private static final long STATUS_TIMEOUT_MILLIS = 4_000;
 
   /** No other incarnation ran from {@code previousExitMillis} to {@code downUntilMillis}. */
-  private record Exit(long eventId, long exitMillis, long previousExitMillis, long downUntilMillis, boolean unchecked) {
+  private record Exit(
+      long eventId,
+      long exitMillis,
+      long previousExitMillis,
+      long downUntilMillis,
+      boolean unchecked) {
     Exit withDownUntilMillis(long millis) {
       return new Exit(eventId, exitMillis, previousExitMillis, millis, unchecked);
     }
@@ -70,13 +75,18 @@ final class FailedStartReviewer {
   /**
    * Returns empty while statuses of worker processes or reports of the agent are awaited.
    *
-   * @param downReportMillis the time of the agent's report on the clock of {@code event}, or null if
-   *     a later incarnation may have started by then
+   * @param downReportMillis the time of the agent's report on the clock of {@code event}, or null
+   *     if a later incarnation may have started by then
    * @param offsetMillis the coordinator's clock minus that of {@code event}
    * @param reportDelayMillis how much longer than in a small fleet a status may take
    */
   Optional<Progress> reviewExit(
-      String node, ProcessEvent event, @Nullable Long downReportMillis, long offsetMillis, long nowMillis, long reportDelayMillis) {
+      String node,
+      ProcessEvent event,
+      @Nullable Long downReportMillis,
+      long offsetMillis,
+      long nowMillis,
+      long reportDelayMillis) {
     Exit exit = pendingExitsByNode.get(node);
     if (exit == null || exit.eventId() != event.id()) {
       exit = createExit(node, event, offsetMillis, nowMillis);
@@ -85,13 +95,18 @@ final class FailedStartReviewer {
       exit = exit.withDownUntilMillis(downReportMillis + offsetMillis);
     }
     pendingExitsByNode.put(node, exit);
-    if (commits.hasCommit(node, exit.previousExitMillis() + CLOCK_TOLERANCE_MILLIS, exit.downUntilMillis() - CLOCK_TOLERANCE_MILLIS)) {
+    if (commits.hasCommit(
+        node,
+        exit.previousExitMillis() + CLOCK_TOLERANCE_MILLIS,
+        exit.downUntilMillis() - CLOCK_TOLERANCE_MILLIS)) {
       return Optional.of(Progress.COMMITTED);
     }
     long endMillis = exit.exitMillis() + CLOCK_TOLERANCE_MILLIS;
     long timeoutMillis = STATUS_TIMEOUT_MILLIS + reportDelayMillis;
-    boolean awaitsAgent = downReportMillis != null && exit.downUntilMillis() < endMillis + CLOCK_TOLERANCE_MILLIS;
-    if (nowMillis - exit.exitMillis() < timeoutMillis && (awaitsAgent || commits.hasLastStatus(exit.exitMillis() - timeoutMillis, endMillis))) {
+    boolean awaitsAgent =
+        downReportMillis != null && exit.downUntilMillis() < endMillis + CLOCK_TOLERANCE_MILLIS;
+    if (nowMillis - exit.exitMillis() < timeoutMillis
+        && (awaitsAgent || commits.hasLastStatus(exit.exitMillis() - timeoutMillis, endMillis))) {
       return Optional.empty();
     }
     return Optional.of(exit.unchecked() ? Progress.UNCHECKED : Progress.STARTING);

@@ -30,14 +30,18 @@ public final class NodeCommitTracker {
     statusMillisByStream.merge(status.streamId(), status.clockMillis() + offsetMillis, Math::max);
     for (NodeCommits commits : status.nodeCommits()) {
       NavigableMap<Long, Long> endByStart = getEndMillisByStart(commits.node());
-      endByStart.merge(commits.lastStartMillis() + offsetMillis, commits.lastEndMillis() + offsetMillis, Math::min);
+      endByStart.merge(
+          commits.lastStartMillis() + offsetMillis,
+          commits.lastEndMillis() + offsetMillis,
+          Math::min);
       endByStart.headMap(endByStart.lastKey() - RETENTION_MILLIS).clear();
     }
   }
 
   /** Returns whether a commit started and ended in the half-open range, which may be empty. */
   boolean hasCommit(String node, long fromMillis, long toMillis) {
-    return getEndMillisByStart(node).tailMap(fromMillis).values().stream().anyMatch(endMillis -> endMillis < toMillis);
+    return getEndMillisByStart(node).tailMap(fromMillis).values().stream()
+        .anyMatch(endMillis -> endMillis < toMillis);
   }
 
   /** Returns whether the last status of some worker process is in the half-open range. */

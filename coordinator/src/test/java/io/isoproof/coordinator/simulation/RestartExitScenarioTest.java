@@ -42,7 +42,9 @@ class RestartExitScenarioTest extends SweepScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "nothing shows which node committed", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "nothing shows which node committed",
+      withExceptions = AssertionError.class)
   void exitAfterACommitFailsIfTheClientDoesNotSetTheNode() {
     startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
     run.database.hidesFailover = true;

@@ -242,7 +242,10 @@ final class SimulatedWorker extends SimulatedProcess {
       if (serves && (!database.hidesFailover || database.nodeCount == 1)) {
         commitsByNode.merge(
             node.name,
-            new NodeCommits(node.name, machine.getClockMillis() - database.connectionWaitMillis, machine.getClockMillis()),
+            new NodeCommits(
+                node.name,
+                machine.getClockMillis() - database.connectionWaitMillis,
+                machine.getClockMillis()),
             NodeCommits::mergeCommits);
       }
       if (serves) {

@@ -3,12 +3,10 @@ package io.isoproof.workload.worker;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
-import io.isoproof.history.Outcome;
-import io.isoproof.history.SweepKind;
+import io.isoproof.api.Transaction;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.workload.DatabaseHandles;
-import io.isoproof.api.Transaction;
 import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.SecretRedactor;
 import io.isoproof.workload.WorkerConfiguration;
@@ -85,7 +83,8 @@ final class WorkerContext {
       String node = transaction.getNode().name();
       long endMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
       long startMillis = endMillis - TimeUnit.MICROSECONDS.toMillis(latencyMicros);
-      commitsByNode.merge(node, new NodeCommits(node, startMillis, endMillis), NodeCommits::mergeCommits);
+      commitsByNode.merge(
+          node, new NodeCommits(node, startMillis, endMillis), NodeCommits::mergeCommits);
     }
   }
 
