@@ -3,11 +3,11 @@ package io.isoproof.coordinator.supervisor;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isoproof.agent.protocol.ProcessEvent;
+import io.isoproof.coordinator.supervisor.NodeCommitTracker.Downtime;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a restarted server that exited before it was marked ready had completed its
@@ -35,17 +35,7 @@ final class FailedStartReviewer {
   /** How long after an exit a silent worker process is awaited, in a small fleet. */
   private static final long STATUS_TIMEOUT_MILLIS = 4_000;
 
-  /** No other incarnation ran from {@code previousExitMillis} to {@code downUntilMillis}. */
-  private record Exit(
-      long eventId,
-      long exitMillis,
-      long previousExitMillis,
-      long downUntilMillis,
-      boolean unchecked) {
-    Exit withDownUntilMillis(long millis) {
-      return new Exit(eventId, exitMillis, previousExitMillis, millis, unchecked);
-    }
-  }
+  private record Exit(long eventId, long exitMillis, long previousExitMillis, boolean unchecked) {}
 
   private final NodeCommitTracker commits;
   private final long coordinatorStartMillis;
@@ -75,36 +65,31 @@ final class FailedStartReviewer {
   /**
    * Returns empty while statuses of worker processes or reports of the agent are awaited.
    *
-   * @param downReportMillis the time of the agent's report on the clock of {@code event}, or null
-   *     if a later incarnation may have started by then
    * @param offsetMillis the coordinator's clock minus that of {@code event}
    * @param reportDelayMillis how much longer than in a small fleet a status may take
    */
   Optional<Progress> reviewExit(
-      String node,
-      ProcessEvent event,
-      @Nullable Long downReportMillis,
-      long offsetMillis,
-      long nowMillis,
-      long reportDelayMillis) {
+      String node, ProcessEvent event, long offsetMillis, long nowMillis, long reportDelayMillis) {
     Exit exit = pendingExitsByNode.get(node);
     if (exit == null || exit.eventId() != event.id()) {
       exit = createExit(node, event, offsetMillis, nowMillis);
+      pendingExitsByNode.put(node, exit);
     }
-    if (downReportMillis != null) {
-      exit = exit.withDownUntilMillis(downReportMillis + offsetMillis);
-    }
-    pendingExitsByNode.put(node, exit);
+    Downtime downtime =
+        commits
+            .findDowntime(node, event.id())
+            .orElse(new Downtime(event.id(), exit.exitMillis(), false));
+    // No other incarnation ran in this range.
     if (commits.hasCommit(
         node,
         exit.previousExitMillis() + CLOCK_TOLERANCE_MILLIS,
-        exit.downUntilMillis() - CLOCK_TOLERANCE_MILLIS)) {
+        downtime.untilMillis() - CLOCK_TOLERANCE_MILLIS)) {
       return Optional.of(Progress.COMMITTED);
     }
     long endMillis = exit.exitMillis() + CLOCK_TOLERANCE_MILLIS;
     long timeoutMillis = STATUS_TIMEOUT_MILLIS + reportDelayMillis;
     boolean awaitsAgent =
-        downReportMillis != null && exit.downUntilMillis() < endMillis + CLOCK_TOLERANCE_MILLIS;
+        downtime.isOngoing() && downtime.untilMillis() < endMillis + CLOCK_TOLERANCE_MILLIS;
     if (nowMillis - exit.exitMillis() < timeoutMillis
         && (awaitsAgent || commits.hasLastStatus(exit.exitMillis() - timeoutMillis, endMillis))) {
       return Optional.empty();
@@ -124,7 +109,6 @@ final class FailedStartReviewer {
         event.id(),
         exitMillis,
         exitMillis - (event.id() - requireNonNullElse(event.previousExitMillis(), event.id())),
-        exitMillis,
         !event.timeKnown() || (wasBlocked && openMillis >= MIN_OPEN_MILLIS));
   }
 }

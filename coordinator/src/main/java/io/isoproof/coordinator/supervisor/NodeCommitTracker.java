@@ -1,28 +1,55 @@
 package io.isoproof.coordinator.supervisor;
 
 import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.WorkerStatus;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * Keeps the start and end times of transactions that each node is known to have committed, on the
- * coordinator's clock. It has the last of each worker status. Owned by the event loop.
+ * coordinator's clock. It has the last of each worker status. It also keeps how long each node
+ * stayed down after an exit. Owned by the event loop.
  */
 public final class NodeCommitTracker {
+  /** No incarnation started between the event {@code eventId} and {@code untilMillis}. */
+  record Downtime(long eventId, long untilMillis, boolean isOngoing) {}
+
   private static final long RETENTION_MILLIS = 120_000;
 
   private final Map<String, NavigableMap<Long, Long>> commitsByNode = new HashMap<>();
+  private final Map<String, Downtime> downtimesByNode = new HashMap<>();
   private final Map<Integer, Long> statusMillisByStream = new HashMap<>();
 
   /** Must get every report: after a takeover, the first ones have the undelivered statuses. */
   public void processReport(AgentSession agent, CoordinatorRequest.Report report, long nowMillis) {
     long offsetMillis = nowMillis - report.clockMillis() - agent.getReportAgeMillis();
     report.workerStatuses().forEach(status -> addStatus(status, offsetMillis));
+    report
+        .status()
+        .processes()
+        .forEach(process -> updateDowntime(process, report.clockMillis() + offsetMillis));
+  }
+
+  private void updateDowntime(ProcessStatus process, long reportMillis) {
+    if (process.state() == ProcessStatus.State.EXITED && !process.events().isEmpty()) {
+      downtimesByNode.put(
+          process.name(), new Downtime(process.events().getLast().id(), reportMillis, true));
+    } else {
+      downtimesByNode.computeIfPresent(
+          process.name(), (_, last) -> new Downtime(last.eventId(), last.untilMillis(), false));
+    }
+  }
+
+  /** Returns empty unless a report has shown the node down after the event {@code eventId}. */
+  Optional<Downtime> findDowntime(String node, long eventId) {
+    return Optional.ofNullable(downtimesByNode.get(node))
+        .filter(downtime -> downtime.eventId() == eventId);
   }
 
   /** {@code offsetMillis} is the coordinator's clock minus that of the worker's machine. */

@@ -168,8 +168,7 @@ final class NodeObserver {
         }
         continue;
       }
-      boolean isJournalLogged =
-          logEvents(agent, observation, process, report.clockMillis(), agentMillis);
+      boolean isJournalLogged = logEvents(agent, observation, process.events(), agentMillis);
       observation.reportRunningMillis = context.loop().getRunningMillis();
       if (!isJournalLogged || agent.getReportAgeMillis() > MAX_REPORT_AGE_MILLIS) {
         continue;
@@ -201,20 +200,12 @@ final class NodeObserver {
 
   /** Returns false if an event and its successors wait for a later report. */
   private boolean logEvents(
-      AgentSession agent,
-      Observation observation,
-      ProcessStatus process,
-      long reportMillis,
-      long agentMillis) {
-    for (ProcessEvent event : process.events()) {
+      AgentSession agent, Observation observation, List<ProcessEvent> events, long agentMillis) {
+    for (ProcessEvent event : events) {
       if (stopping && event.kind() == ProcessEvent.Kind.STOPPED && event.timeKnown()) {
         continue;
       }
-      boolean isStillDown =
-          process.state() == ProcessStatus.State.EXITED && event.equals(process.events().getLast());
-      Progress progress =
-          reviewStart(agent, observation, event, isStillDown ? reportMillis : null, agentMillis)
-              .orElse(null);
+      Progress progress = reviewStart(agent, observation, event, agentMillis).orElse(null);
       if (progress == null) {
         return false;
       }
@@ -229,11 +220,7 @@ final class NodeObserver {
 
   /** Returns empty while the review of a failed restart awaits evidence. */
   private Optional<Progress> reviewStart(
-      AgentSession agent,
-      Observation observation,
-      ProcessEvent event,
-      @Nullable Long downReportMillis,
-      long agentMillis) {
+      AgentSession agent, Observation observation, ProcessEvent event, long agentMillis) {
     if (event.kind() != ProcessEvent.Kind.START_FAILED
         || !timeline.hasBeenUp(observation.node)
         || elapsedMillis.getAsLong() == 0
@@ -246,7 +233,6 @@ final class NodeObserver {
     return startReviewer.reviewExit(
         observation.node,
         event,
-        downReportMillis,
         nowMillis - agentMillis,
         nowMillis,
         context.fleet().getReportDelayMillis());
