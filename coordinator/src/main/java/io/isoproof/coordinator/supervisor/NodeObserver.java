@@ -268,7 +268,7 @@ final class NodeObserver {
 
   private NodeChanged applyEvent(
       Observation observation, ProcessEvent event, Progress startProgress, long agentMillis) {
-    startReviewer.recordEvent(observation.node, event, context.getClockMillis() - agentMillis);
+    startReviewer.recordEvent(observation.node);
     long eventMillis = computeEventMillis(observation, event, agentMillis);
     NodeEvents.Meaning meaning = interpretEvent(observation, event, startProgress, agentMillis);
     NodeChanged change =

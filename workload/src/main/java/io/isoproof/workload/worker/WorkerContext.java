@@ -3,8 +3,7 @@ package io.isoproof.workload.worker;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
-import io.isoproof.history.Outcome;
-import io.isoproof.history.SweepKind;
+import io.isoproof.api.Transaction;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.workload.DatabaseHandles;
@@ -75,14 +74,17 @@ final class WorkerContext {
   void recordCompletion(Invocation invocation, Completion completion) {
     log.addCompletion(invocation, completion);
     metrics.countTransaction(completion.outcome(), completion.timing().latencyMicros());
-    String node = completion.node();
-    if (completion.outcome() == Outcome.OK
-        && invocation.sweepKind == SweepKind.NONE
-        && node != null) {
-      long startMillis =
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime())
-              - TimeUnit.MICROSECONDS.toMillis(completion.timing().latencyMicros());
-      commitsByNode.merge(node, new NodeCommits(node, startMillis), NodeCommits::mergeCommits);
+  }
+
+  /** Notes that {@code transaction} of the workload has just committed, if its node is known. */
+  void recordCommit(Transaction transaction, long latencyMicros) {
+    // A driver may fail over from the assigned node without a call of setNode.
+    if (transaction.hasExplicitNode() || cluster.nodes().size() == 1) {
+      String node = transaction.getNode().name();
+      long endMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+      long startMillis = endMillis - TimeUnit.MICROSECONDS.toMillis(latencyMicros);
+      commitsByNode.merge(
+          node, new NodeCommits(node, startMillis, endMillis), NodeCommits::mergeCommits);
     }
   }
 
