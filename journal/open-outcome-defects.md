@@ -7,6 +7,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 | Defect | Test |
 |---|---|
 | A restarted server's exit passes if it comes before the server is found ready, and before a commit through it is reported: for example if the worker process crashes at the same moment. | `RestartExitScenarioTest.exitAfterACommitFailsIfTheWorkerCrashesAtOnce` |
+| With several nodes, a restarted server's exit before it is found ready also passes if the client does not report which node served a transaction. | `RestartExitScenarioTest.exitAfterACommitFailsIfTheClientDoesNotSetTheNode` |
 | A stop passes if the server exits cleanly, and the trap of a wrapper that polls it then fails with 1. | `CleanStopTest.failedStepOfAPollingWrapperHasItsExitCode` |
 | Under a wrapper that translates the stop signal, a shutdown passes that takes up to twice the stop timeout. | `CleanStopTest.slowServerUnderATranslatingWrapperExceedsTheTimeout` |
 | Before Linux 6.15, a failed stop passes if a wrapper that cannot be suspended discards the server's exit code, as `supervisord` or a restart loop in Python does. | `CleanStopTest.hungServerThatItsWrapperKillsDoesNotStopCleanlyWithoutPidfds` |
