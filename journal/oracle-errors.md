@@ -33,5 +33,12 @@ pending until its result is journaled, and a node without a confirmation ends un
 | The windows after a pause of the plan's clock | Not compared | Compared on the plan's times. Under any failure, a window counts if one process committed throughout it |
 | A hung or returning agent delays a step | For its whole absence | Only a step that needs that agent, and the verdict only for its timeouts. The full time remains in a local run, on a coordinator's machine, and beside a long failure of another machine with the same role |
 | A short page of keys delays a sweep | Every cluster's | Only those of the same query |
+| A node is not checked while half of its cluster is absent | Also in the final stop, so that no diverged node had to fail `convergence` | Only until the cluster's result, and not for a node that answers and lags |
+| A sweep awaits a cluster with half of its nodes silent | Without a limit | For `timeouts.recovery` |
+| A standby's failure delays a fault | Any kind, with a takeover at any time | A partition, with a takeover between its start and the fault's latest start |
+| A repeated heal causes a skip | The fault was inherited as stuck at any time | It was inherited before the skip, and not healed in between |
+| A local run with a stuck partition of its only worker needs `heal` | The fault was ever stuck | It is still stuck when the first sweep fails |
+| A step awaits a recorder after a peer's recent restart | Always | Only without a spare |
 
 The first of these four exposed two needless skips. `RunSimulationTest` pins each seed for which the oracle was corrected, and the commit of each correction cites its rule.
+An independent reviewer found the last six rows.

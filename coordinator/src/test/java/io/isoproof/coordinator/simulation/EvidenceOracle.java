@@ -8,6 +8,7 @@ import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.coordinator.simulation.RunTruth.Node;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.FaultState;
@@ -272,7 +273,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                 .anyMatch(
                     earlier ->
                         mayAwaitHeal(earlier, dueMillis, decisionMillis)
-                            || mayAwaitRepeatedHeal(earlier, dueMillis)
+                            || mayAwaitRepeatedHeal(earlier, skip, dueMillis)
                             || mayAwaitAgentCheck(earlier, dueMillis)),
         "the cluster had recovered before %s",
         skip);
@@ -353,13 +354,10 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
   }
 
   /** A successor asks every agent of an open fault to heal it, also one that had confirmed that. */
-  private boolean mayAwaitRepeatedHeal(FaultRecord fault, long dueMillis) {
+  private boolean mayAwaitRepeatedHeal(FaultRecord fault, FaultSkipped skip, long dueMillis) {
     ScheduledFault scheduled = truth.schedule.get(fault.id() - 1);
     return toVirtualMillis(scheduled.startMillis() + scheduled.durationMillis()) <= dueMillis
-        && truth.log.getCoordinatorStarts().stream()
-            .flatMap(start -> start.faults().stream())
-            .anyMatch(
-                inherited -> inherited.id() == fault.id() && inherited.state() == FaultState.STUCK)
+        && isInheritedAndUnhealed(fault.id(), skip)
         && fault.agents().stream()
             .map(run.fleet::getMachine)
             .filter(machine -> !isLostBefore(machine, dueMillis))
@@ -369,6 +367,27 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                         dueMillis - TOLERANCE_MILLIS,
                         dueMillis,
                         failure -> failure.hidesAgent(machine)));
+  }
+
+  /**
+   * Returns whether a successor inherited the fault as stuck, and had not healed it at {@code
+   * skip}.
+   */
+  private boolean isInheritedAndUnhealed(int faultId, FaultSkipped skip) {
+    List<ControlRecord> records = run.recorders.getRecords();
+    for (ControlRecord record : records.subList(0, records.indexOf(skip)).reversed()) {
+      if (record instanceof FaultRecord fault
+          && fault.id() == faultId
+          && fault.state() == FaultState.HEALED) {
+        return false;
+      }
+      if (record instanceof ControlRecord.CoordinatorStarted start
+          && start.faults().stream()
+              .anyMatch(fault -> fault.id() == faultId && fault.state() == FaultState.STUCK)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long computeLatestStartMillis(ScheduledFault fault) {
@@ -385,7 +404,8 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
   }
 
   /** A fault waits only for a coordinator, a majority of the recorders, and its nodes' agents. */
-  private boolean mayDelayFault(InjectedFailure failure, SimulatedDatabase database) {
+  private boolean mayDelayFault(
+      InjectedFailure failure, ScheduledFault fault, SimulatedDatabase database) {
     boolean hitsNodeMachine =
         truth
             .streamNodes(database)
@@ -398,7 +418,10 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
     return hitsNodeMachine
         || truth.disturbsCoordinator(failure)
         // A standby that was cut off may take over from a working coordinator when it returns.
-        || (failure.victim() == Victim.STANDBY && truth.log.getCoordinatorStarts().size() > 1)
+        || (failure.victim() == Victim.STANDBY
+            && failure.kind() == FailureKind.PARTITION
+            && run.recorders.hasEpochStarted(
+                failure.startMillis(), computeLatestStartMillis(fault)))
         || failure.kind() == FailureKind.FULL_DISK
         || truth.coincidesWithRecorderFault(failure)
         || (truth.hitsRecorder(failure)
@@ -439,7 +462,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
     long dueMillis = toVirtualMillis(fault.startMillis());
     if (!fault.skippable()
         || computeLatestStartMillis(fault) >= truth.observer.workloadEndMillis
-        || hasFailureNear(fault, failure -> mayDelayFault(failure, database))
+        || hasFailureNear(fault, failure -> mayDelayFault(failure, fault, database))
         || hasFixedFaultNear(
             fault, EnumSet.complementOf(EnumSet.of(TargetRole.CHECKER, TargetRole.WORKER)))
         || truth.streamNodes(database).anyMatch(node -> truth.hasLostDisk(node.machine()))

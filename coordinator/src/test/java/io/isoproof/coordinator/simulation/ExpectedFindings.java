@@ -394,13 +394,17 @@ record ExpectedFindings(RunTruth truth) {
 
   /**
    * Returns whether the node did not answer when half of its cluster was down or without an agent,
-   * at least {@code timeouts.recovery} after the workload.
+   * at least {@code timeouts.recovery} after the workload and before the end of its sweep.
    */
   private boolean isSilentWithoutQuorum(Node node) {
     SimulatedDatabase database = node.database();
     long recoveryMillis = truth.run.configuration.timeouts().recovery().toMillis();
-    return (isDiverged(node) || (!database.pinsReads && missesRecovery(node)))
-        && streamTicks(truth.observer.workloadEndMillis + recoveryMillis, truth.endMillis)
+    long sweptMillis =
+        truth.observer.sweptMillisByCluster.getOrDefault(database.clusterIndex, truth.endMillis);
+    return (truth.isBroken(node)
+            || failsReads(node)
+            || (!database.pinsReads && missesRecovery(node)))
+        && streamTicks(truth.observer.workloadEndMillis + recoveryMillis, sweptMillis)
             .anyMatch(
                 millis ->
                     2 * truth.streamNodes(database).filter(other -> isAbsent(other, millis)).count()

@@ -3,6 +3,8 @@ package io.isoproof.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.checker.Verdict;
+import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.outcome.CheckOutcome;
@@ -10,6 +12,7 @@ import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.TargetRole;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,13 +96,26 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
     return run.fleet.layout == SimulatedFleet.Layout.LOCAL
         && run.configuration.workload().processCount() == run.databases.size()
         && truth.hasFailure(failure -> failure.kind() == FailureInjector.FailureKind.FAILING_UNDO)
-        && run.recorders.getRecords().stream()
-            .anyMatch(
-                record ->
-                    record instanceof FaultRecord fault
-                        && fault.state() == FaultState.STUCK
-                        && fault.specification().role() == TargetRole.WORKER
-                        && fault.specification().kind() == FaultKind.PARTITION);
+        && failsFirstSweepUnderStuckWorkerPartition();
+  }
+
+  private boolean failsFirstSweepUnderStuckWorkerPartition() {
+    Set<Integer> stuckFaultIds = new HashSet<>();
+    for (ControlRecord record : run.recorders.getRecords()) {
+      if (record instanceof ClusterSwept sweep) {
+        return sweep.failure() != null && !stuckFaultIds.isEmpty();
+      }
+      if (record instanceof FaultRecord fault
+          && fault.specification().role() == TargetRole.WORKER
+          && fault.specification().kind() == FaultKind.PARTITION) {
+        if (fault.state() == FaultState.STUCK) {
+          stuckFaultIds.add(fault.id());
+        } else if (fault.state() == FaultState.HEALED) {
+          stuckFaultIds.remove(fault.id());
+        }
+      }
+    }
+    return false;
   }
 
   /** Each check is judged by itself, also if an earlier row decides the outcome. */

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunSimulationTest {
   private static final int SCHEDULE_COUNT = Integer.getInteger("isoproof.runScheduleCount", 1_000);
@@ -56,6 +57,12 @@ class RunSimulationTest {
     if (!violations.isEmpty()) {
       throw violations.getFirst();
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "the violations are not diagnosed", withExceptions = AssertionError.class)
+  void undiagnosedSchedulesKeepTheInvariants() {
+    LongStream.of(3_881_854).forEach(RunSimulationTest::assertNoVariedViolation);
   }
 
   /** Random schedules reach some of these combinations only once in tens of thousands. */

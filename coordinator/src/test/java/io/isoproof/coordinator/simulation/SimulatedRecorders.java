@@ -102,6 +102,7 @@ final class SimulatedRecorders {
   private final SimulatedHistory history;
   private final List<String> encodedRecords = new ArrayList<>();
   private final List<ControlRecord> records = new ArrayList<>();
+  private final List<Long> epochStartMillis = new ArrayList<>();
 
   /** The current epoch's records that only a minority has. A successor may or may not read them. */
   private final List<String> minorityRecords = new ArrayList<>();
@@ -294,10 +295,15 @@ final class SimulatedRecorders {
     return records;
   }
 
+  boolean hasEpochStarted(long fromMillis, long toMillis) {
+    return epochStartMillis.stream().anyMatch(millis -> millis >= fromMillis && millis <= toMillis);
+  }
+
   ControlClient.Takeover grantEpoch(Simulator simulator) {
     List.copyOf(minorityRecords.subList(0, simulator.drawInteger(0, minorityRecords.size())))
         .forEach(this::addRecord);
     minorityRecords.clear();
+    epochStartMillis.add(simulator.getNowMillis());
     return new ControlClient.Takeover(++epoch, List.copyOf(encodedRecords), workerStreamsClosed);
   }
 

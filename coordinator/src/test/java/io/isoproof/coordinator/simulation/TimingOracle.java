@@ -70,12 +70,15 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
     }
   }
 
-  /** While exactly half of the nodes are silent, the database cannot commit, and is awaited. */
+  /**
+   * While exactly half of the nodes are silent, the database cannot commit, and is awaited for up
+   * to {@code timeouts.recovery}.
+   */
   private long findSweepStartMillis(SimulatedDatabase database, long sweptMillis) {
     long attemptMillis = truth.observer.attemptStartMillis;
     for (long millis = sweptMillis; millis > attemptMillis; millis -= SimulatedFleet.TICK_MILLIS) {
       if (2 * countSilentNodes(database, millis) == database.nodeCount) {
-        return millis;
+        return Math.min(millis, attemptMillis + run.configuration.timeouts().recovery().toMillis());
       }
     }
     return attemptMillis;
@@ -394,7 +397,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
 
   /**
    * Without a majority, no recorder is replaced. A recorder that was killed is active only once it
-   * has restarted and caught up, for which it needs the others.
+   * has restarted and caught up, for which it needs the others unless a spare exists.
    */
   private boolean overlapsOtherRecorderFailure(InjectedFailure failure) {
     return truth.hasFailure(
@@ -403,7 +406,8 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
         other ->
             !other.equals(failure)
                 && (truth.getEndMillis(other) >= failure.startMillis()
-                    || ((other.kind() == FailureKind.CRASH || other.cutsPower())
+                    || (!hasSpare()
+                        && (other.kind() == FailureKind.CRASH || other.cutsPower())
                         && !other.machine().equals(failure.machine())))
                 && (other.victim() == Victim.RECORDER
                     || (other.silencesMachine() && other.machine().roles.contains(Role.RECORDER))));
