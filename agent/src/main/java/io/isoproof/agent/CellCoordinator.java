@@ -91,9 +91,12 @@ final class CellCoordinator {
     builder.environment().put(ProcessTree.MARKER_VARIABLE, directory.toString());
     Process process = builder.start();
     // Without its input line the process exits, so none runs that the file does not name.
-    try (var _ = process.getOutputStream()) {
-      DurableFiles.writeJson(
-          resolveProcessFile(), ProcessTree.identify(process.pid(), directory.toString()));
+    try {
+      Optional<ProcessTree> tree = ProcessTree.findTree(process.pid(), directory.toString());
+      if (tree.isEmpty()) {
+        return; // readState reports this exit like a later one.
+      }
+      DurableFiles.writeJson(resolveProcessFile(), tree.get());
       Path credentials = configuration.resolveCredentials();
       Commands.sendJsonLine(
           process,
@@ -102,6 +105,8 @@ final class CellCoordinator {
               credentials == null ? null : credentials.toAbsolutePath().toString(),
               configuration.pluginJars(),
               configuration.databaseOptions()));
+    } finally {
+      Commands.closeInput(process);
     }
   }
 

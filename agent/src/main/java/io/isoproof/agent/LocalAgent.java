@@ -90,7 +90,7 @@ public final class LocalAgent {
             .redirectOutput(Redirect.appendTo(log.toFile()))
             .start();
     Commands.sendJsonLine(process, settings);
-    process.getOutputStream().close();
+    Commands.closeInput(process);
   }
 
   /** Returns the exit code if the process has exited. Kills it if it hangs. */

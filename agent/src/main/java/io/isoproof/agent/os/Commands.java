@@ -98,6 +98,15 @@ public final class Commands {
     input.println(Json.MAPPER.valueToTree(value).toString());
   }
 
+  /** Closes the input of {@code process}, and discards buffered bytes if that has exited. */
+  public static void closeInput(Process process) {
+    try {
+      process.getOutputStream().close();
+    } catch (IOException _) {
+      // The process has already closed its end.
+    }
+  }
+
   private static String exchangeText(Process process, String input)
       throws IOException, InterruptedException {
     try (OutputStream stream = process.getOutputStream()) {

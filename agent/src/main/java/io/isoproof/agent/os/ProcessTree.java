@@ -65,12 +65,15 @@ public record ProcessTree(
 
   /** Returns the tree of the running process {@code pid}. */
   public static ProcessTree identify(long pid, String marker) throws IOException {
-    ProcessEntry root =
-        ProcessEntry.find(pid)
-            .filter(_ -> pid > 1)
-            .orElseThrow(
-                () -> new IOException("There is no process with ID " + pid + " to supervise"));
-    return new ProcessTree(pid, root.startTicks(), CURRENT_BOOT_ID, marker);
+    return findTree(pid, marker)
+        .orElseThrow(() -> new IOException("There is no process with ID " + pid + " to supervise"));
+  }
+
+  /** As {@link #identify}, but empty if process {@code pid} has exited. */
+  public static Optional<ProcessTree> findTree(long pid, String marker) {
+    return ProcessEntry.find(pid)
+        .filter(_ -> pid > 1)
+        .map(root -> new ProcessTree(pid, root.startTicks(), CURRENT_BOOT_ID, marker));
   }
 
   /** Kills each process with {@code marker} and its descendants. Returns whether there was one. */

@@ -132,11 +132,7 @@ final class ChildProcess {
   }
 
   void closeInput() {
-    try {
-      process.getOutputStream().close();
-    } catch (IOException _) {
-      // The process has already closed its end.
-    }
+    Commands.closeInput(process);
   }
 
   /** Waits until an exited process is reaped and its output is relayed, and returns its code. */

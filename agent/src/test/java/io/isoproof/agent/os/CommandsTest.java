@@ -1,6 +1,7 @@
 package io.isoproof.agent.os;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -13,6 +14,17 @@ class CommandsTest {
     String script = Commands.quoteArguments(List.of("printf", "[%s]", "it's $HOME; *", "", "a=b"));
     assertThat(Commands.runCommand(List.of("sh", "-c", script)))
         .isEqualTo("[it's $HOME; *][][a=b]");
+  }
+
+  @Test
+  void inputOfAnExitedProcessIsDiscarded() throws Exception {
+    Process process = new ProcessBuilder("sh", "-c", "exec <&-; echo closed").start();
+    assertThat(process.inputReader().readLine()).isEqualTo("closed");
+    process.waitFor();
+
+    Commands.sendJsonLine(process, List.of("unread"));
+
+    assertThatCode(() -> Commands.closeInput(process)).doesNotThrowAnyException();
   }
 
   @Test
