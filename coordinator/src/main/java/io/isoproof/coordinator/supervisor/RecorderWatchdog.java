@@ -28,6 +28,12 @@ final class RecorderWatchdog {
     long firstReplyMillis;
     long responsiveMillis;
 
+    /**
+     * Whether a reply of a new incarnation has restarted the timeouts. Only one does so until an
+     * incarnation lasts for {@link #MIN_INCARNATION_MILLIS}, or the process is restarted.
+     */
+    boolean timeoutsExtended;
+
     /** Doubles with each restart, so that a slow start completes eventually. */
     long restartTimeoutMultiple = HangDetector.AGENT_TIMEOUT_MULTIPLE;
 
@@ -54,8 +60,13 @@ final class RecorderWatchdog {
         observation.incarnation = status.incarnation();
         observation.firstReplyMillis = nowMillis;
       }
-      if ((reachable && nowMillis - observation.firstReplyMillis >= MIN_INCARNATION_MILLIS)
-          || !isReplyExpected(status.index(), statuses)) {
+      if (reachable && nowMillis - observation.firstReplyMillis >= MIN_INCARNATION_MILLIS) {
+        observation.responsiveMillis = nowMillis;
+        observation.timeoutsExtended = false;
+      } else if (reachable && !observation.timeoutsExtended) {
+        observation.responsiveMillis = nowMillis;
+        observation.timeoutsExtended = true;
+      } else if (!isReplyExpected(status.index(), statuses)) {
         observation.responsiveMillis = nowMillis;
       }
       restartIfOverdue(getLocation(status.index()), observation);
@@ -85,6 +96,7 @@ final class RecorderWatchdog {
     Duration timeout =
         context.getTimeouts().agent().multipliedBy(observation.restartTimeoutMultiple);
     observation.restartTimeoutMultiple *= 2;
+    observation.timeoutsExtended = false;
     observation.responsiveMillis = context.loop().getRunningMillis();
     HangDetector.stopHungProcess(
         context,

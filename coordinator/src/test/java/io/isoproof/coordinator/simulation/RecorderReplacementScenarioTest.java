@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +54,20 @@ class RecorderReplacementScenarioTest {
     assertThat(run.readLog().getRecorderReplacements())
         .extracting(replacement -> replacement.location().name())
         .containsExactly("r1");
+  }
+
+  /** A move is due after 24 s without a reply, and a restart without a spare after 48 s. */
+  @ParameterizedTest
+  @CsvSource({"1, 23000", "0, 47000"})
+  void recorderThatStartsToReplyIsNeitherMovedNorRestarted(int spareCount, int startMillis) {
+    SimulatedRun run = startRun(spareCount);
+    run.scheduleInPhase(RunPhase.RUNNING, 2_000, () -> getRecorder("r1").blocked = true);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 2_000 + startMillis, () -> completeSlowStart(getRecorder("r1")));
+
+    verifyThatNoRecorderMoves(run);
+
+    assertThat(simulator.formatTrace()).doesNotContain("r1 is stopped");
   }
 
   @Test
@@ -214,6 +229,14 @@ class RecorderReplacementScenarioTest {
     awaitValidOutcome(run);
 
     assertThat(run.readLog().getRecorderReplacements()).hasSize(1);
+  }
+
+  /** Makes {@code recorder} reply with a new incarnation, which one failed write starts. */
+  private static void completeSlowStart(RecorderProcess recorder) {
+    recorder.writesFail = true;
+    recorder.processTick();
+    recorder.writesFail = false;
+    recorder.blocked = false;
   }
 
   private void killFirstWorker() {
