@@ -56,9 +56,9 @@ class RecorderReplacementScenarioTest {
         .containsExactly("r1");
   }
 
-  /** A move is due after 24 s without a reply, and a restart without a spare after 48 s. */
+  /** Each start is shortly before the poll that would move r1, or restart it without a spare. */
   @ParameterizedTest
-  @CsvSource({"1, 23000", "0, 47000"})
+  @CsvSource({"1, 20000", "0, 47000"})
   void recorderThatStartsToReplyIsNeitherMovedNorRestarted(int spareCount, int startMillis) {
     SimulatedRun run = startRun(spareCount);
     run.scheduleInPhase(RunPhase.RUNNING, 2_000, () -> getRecorder("r1").blocked = true);
