@@ -10,7 +10,7 @@
 
 The first fix inferred a silent failover from commits in the 2 s around the open port. A second tester showed on Redis that this errs both ways. At 0.5 transactions per second the windows were empty by chance, and a start that never listened failed `node-exits`. A transaction that waited for a connection fell into a window, and hid a real exit. The windows are gone.
 
-**Test.** `RestartExitScenarioTest`, `WorkerProcessTest.statusHasNoCommitsOfANodeThatTheClientDidNotSet`, and `RestartExit` in the random schedules.
+**Test.** `RestartExitScenarioTest`, `WorkerProcessTest.statusHasNoCommitsOfANodeThatTheClientDidNotSet`, and `RestartExit` in the random schedules. `exitAfterACommitFailsIfTheWorkerCrashesAtOnce` is expected to fail.
 
 **Cost.** After a failed restart, the next one comes up to about 1 s later, and up to 5 s if a worker process is silent. A correct server that listens early and exits in a `clients` partition gives exit code 2, unless its plugin declares the exit normal.
 

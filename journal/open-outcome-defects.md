@@ -29,6 +29,12 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 |---|---|
 | Under `consistent-view`, a correct Jepsen file with long forks and many unread blind appends can be `unknown`, above all if its lines are not in time order. An exact check is NP-complete, so the search has a budget. | `UnreadAppendOracleTest.concatenatedLogsOfADatabaseWithLongForksAreValid` |
 
+## Rare combinations of failures
+
+| Defect | Test |
+|---|---|
+| In about 1 of 10,000 simulated runs with failures of the harness, a step took longer than expected or a result was unexpected. One slow sweep is not diagnosed. | `RunSimulationTest.undiagnosedSchedulesKeepTheInvariants` |
+
 ## Suspected, and without a test
 
 - Two active roots of a run with cells are not fenced. Three such runs agreed on their verdicts.
@@ -42,6 +48,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 - On a full copy-on-write disk, a managed service can outlive the run if its agent lacks permission for `prlimit` on it, or dies during the start command.
 - With the root and a cell's coordinators down, `fetch` once missed replacement recorders. `CellPlacementQuery` asks only for the coordinators' manifests.
 - The sweep lists keys at most three times, so an indeterminate append that only the last rereads reveal could hide a missing one.
+- `RelayFailureTest` once timed out in its first phase, at a load average of 160 on 32 cores.
 - One schedule with overlapping failures of two recorders, from a changed generator, skipped a fault without a known reason.
 - A standby that is cut off with a second agent before the first epoch can move a recorder as at a first start.
 - One starved run, which was `unknown` anyway, reported an outage of 13.2 s for a database that never failed. Another had 12 unread exit codes after an agent's crash.
