@@ -1,10 +1,13 @@
 package io.isoproof.coordinator.launch;
 
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.RunFile;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.history.Gap;
 import io.isoproof.history.run.RunHistory;
+import io.isoproof.history.storage.RunLayout;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.placement.Placement;
@@ -14,7 +17,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -23,8 +30,24 @@ record HistoryFetch(
     EventLoop loop, Fleet fleet, String runId, Path runDirectory, Consumer<String> messageSink) {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofHours(24);
 
+  /** Exceeds twice the longest interval at which an agent dials. */
+  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The directory of recorder {@code name} on {@code agent}. */
+  private record RemoteCopy(String name, String agent) {
+    RemoteCopy(Placement.Location recorder) {
+      this(recorder.name(), recorder.agent());
+    }
+
+    String formatPath() {
+      return RunLayout.RECORDERS_DIRECTORY + "/" + name;
+    }
+  }
+
   /**
-   * Fetches from {@code recorders}, and verifies every checksum of the result.
+   * Fetches from {@code recorders}, and verifies every checksum of the result. If that is not the
+   * whole sealed history, also fetches those recorders' directories from other agents, because the
+   * placement may lack replacements.
    *
    * @param completeRecorders those that have the final seal. Without one of them, all are fetched
    * @throws ConfigurationException if the fetched history is not whole
@@ -48,14 +71,51 @@ record HistoryFetch(
           Comparator.comparing(isReachable.negate()::test)
               .thenComparing(isComplete.negate()::test));
       Placement.Location recorder = remaining.removeFirst();
-      if (fetchRecorder(recorder)) {
+      if (fetchRecorder(new RemoteCopy(recorder))) {
         hasFinalSeal |= isComplete.test(recorder);
         if (hasFinalSeal && !remaining.isEmpty() && RunHistory.findGaps(runDirectory).isEmpty()) {
           return;
         }
       }
     }
-    requireCompleteHistory();
+    if (!hasWholeSealedHistory()) {
+      listOtherCopies(recorders).forEach(this::fetchRecorder);
+      requireCompleteHistory();
+    }
+  }
+
+  private boolean hasWholeSealedHistory() {
+    return RunHistory.isRunDirectory(runDirectory)
+        && RunHistory.findSeal(runDirectory).isPresent()
+        && RunHistory.findGaps(runDirectory).isEmpty();
+  }
+
+  /** Returns the directories of {@code recorders} on other agents than their locations name. */
+  private List<RemoteCopy> listOtherCopies(List<Placement.Location> recorders) {
+    loop.runUntil(() -> false, CONNECTION_TIMEOUT);
+    var request = new AgentRequest.ListFiles(runId, RunLayout.RECORDERS_DIRECTORY);
+    Map<String, CompletableFuture<List<RunFile>>> repliesByAgent = new TreeMap<>();
+    for (AgentSession agent : fleet.listConnectedAgents()) {
+      repliesByAgent.put(agent.getName(), agent.sendRequest(request));
+    }
+    loop.runUntil(
+        () -> repliesByAgent.values().stream().allMatch(Future::isDone),
+        AgentSession.REQUEST_TIMEOUT);
+    List<RemoteCopy> copies = new ArrayList<>();
+    repliesByAgent.forEach(
+        (agent, reply) -> {
+          List<RunFile> files =
+              reply.state() == Future.State.SUCCESS ? reply.resultNow() : List.of();
+          for (Placement.Location recorder : recorders) {
+            RemoteCopy copy = new RemoteCopy(recorder.name(), agent);
+            if (!agent.equals(recorder.agent())
+                && files.stream()
+                    .anyMatch(file -> file.path().startsWith(copy.formatPath() + "/"))) {
+              copies.add(copy);
+            }
+          }
+        });
+    return copies;
   }
 
   private void requireCompleteHistory() {
@@ -71,8 +131,8 @@ record HistoryFetch(
     }
   }
 
-  private boolean fetchRecorder(Placement.Location recorder) {
-    String path = "recorders/" + recorder.name();
+  private boolean fetchRecorder(RemoteCopy recorder) {
+    String path = recorder.formatPath();
     try {
       AgentSession agent =
           fleet

@@ -1,0 +1,162 @@
+package io.isoproof.coordinator.launch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.protocol.RunFile;
+import io.isoproof.coordinator.fleet.AgentConnection;
+import io.isoproof.coordinator.fleet.EventLoop;
+import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.coordinator.host.SystemScheduler;
+import io.isoproof.history.run.HistoryWriter;
+import io.isoproof.history.run.RunHistory;
+import io.isoproof.history.storage.RunLayout;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.placement.Placement;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The placement has recorder r1 on agent {@code first}, and does not know its replacements. */
+class HistoryFetchTest {
+  private static final String RECORDER_PATH = "recorders/r1";
+
+  @TempDir Path runDirectory;
+  @TempDir Path agentsDirectory;
+
+  private final EventLoop loop = new EventLoop(new SystemScheduler());
+  private final Fleet fleet = new Fleet(loop, _ -> {});
+  private final List<String> sourceAgents = new ArrayList<>();
+
+  /** Serves {@code files} as those of r1. */
+  private record FakeAgent(String name, List<Path> files, List<String> sourceAgents)
+      implements AgentConnection {
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <R> CompletableFuture<R> sendRequest(AgentRequest<R> request) {
+      assertThat(request).isEqualTo(new AgentRequest.ListFiles("run", "recorders"));
+      return CompletableFuture.completedFuture(
+          (R)
+              files.stream()
+                  .map(file -> new RunFile(RECORDER_PATH + "/" + file.getFileName(), 1))
+                  .toList());
+    }
+
+    @Override
+    public CompletableFuture<Long> fetchFiles(String runId, String remotePath, Path localPath) {
+      assertThat(remotePath).isEqualTo(RECORDER_PATH);
+      sourceAgents.add(name);
+      try {
+        for (Path file : files) {
+          Files.copy(file, localPath.resolve(file.getFileName()));
+        }
+        return CompletableFuture.completedFuture((long) files.size());
+      } catch (IOException e) {
+        return CompletableFuture.failedFuture(e);
+      }
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private List<Path> writeCopy(String agent, boolean sealed) throws IOException {
+    try (HistoryWriter writer = new HistoryWriter(agentsDirectory.resolve(agent), 1)) {
+      writer.appendControlRecord("{\"runId\":\"run\"}");
+      writer.seal();
+    }
+    Path copy = agentsDirectory.resolve(agent, "recorders/imported");
+    if (!sealed) {
+      Files.delete(copy.resolve(RunLayout.SEAL_FILE));
+    }
+    return DurableFiles.listDirectory(copy);
+  }
+
+  private void connectAgent(String name, List<Path> files) {
+    fleet.receiveRequest(
+        new FakeAgent(name, files, sourceAgents),
+        new CoordinatorRequest.Register(
+            new AgentDescription(
+                name,
+                "1",
+                name,
+                7_100,
+                false,
+                List.of(Role.RECORDER),
+                1,
+                1L << 32,
+                1L << 34,
+                null,
+                Map.of(),
+                "/data",
+                null,
+                0,
+                AgentDescription.Availability.AVAILABLE)));
+    loop.runUntil(() -> fleet.findConnectedAgent(name).isPresent(), EventLoop.NO_TIMEOUT);
+  }
+
+  private void fetchHistory(String firstAgent) {
+    new HistoryFetch(loop, fleet, "run", runDirectory, _ -> {})
+        .fetchHistory(
+            List.of(new Placement.Location("r1", firstAgent, firstAgent, 7_100)),
+            List.of(),
+            Duration.ZERO);
+  }
+
+  @Test
+  void replacementIsFetchedIfTheFirstMachineIsLost() throws IOException {
+    connectAgent("idle", List.of());
+    connectAgent("replacement", writeCopy("replacement", true));
+
+    fetchHistory("first");
+
+    assertThat(RunHistory.findSeal(runDirectory)).isPresent();
+    assertThat(sourceAgents).containsExactly("replacement");
+  }
+
+  @Test
+  void replacementIsFetchedIfTheFirstMachineHasAnUnsealedCopy() throws IOException {
+    connectAgent("first", writeCopy("first", false));
+    connectAgent("replacement", writeCopy("replacement", true));
+
+    fetchHistory("first");
+
+    assertThat(RunHistory.findSeal(runDirectory)).isPresent();
+  }
+
+  @Test
+  void replacedCopyIsNotFetchedIfTheHistoryIsWhole() throws IOException {
+    connectAgent("first", writeCopy("first", false));
+    connectAgent("replacement", writeCopy("replacement", true));
+
+    fetchHistory("replacement");
+
+    assertThat(sourceAgents).containsExactly("replacement");
+  }
+
+  @Test
+  void fetchFailsIfNoAgentHasACopy() {
+    connectAgent("idle", List.of());
+
+    assertThatThrownBy(() -> fetchHistory("first"))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("no reachable agent holds the history");
+  }
+}
