@@ -6,7 +6,7 @@
 
 **Cause.** `stop` only wrote a file, which the directory's own process reads.
 
-**Fix.** On a fleet, it sends the stop with the run's ID to the active coordinator. Without one, it sends it to the planned coordinators of each cell. A standby no longer exits on the file: it relays the stop to the active coordinator, or applies it after its takeover. A signal still ends only the standby. In a dead coordinator's directory, `stop` cannot reach a standby that has not taken over, and warns. A cell under a replacement coordinator is stopped only by `heal`.
+**Fix.** On a fleet, it sends the stop with the run's ID to the active coordinator. Without one, it sends it to the planned coordinators of each cell. A standby no longer exits on the file: it relays the stop to the active coordinator, or applies it after its takeover. A signal still ends only the standby. [A later fix](BUG-stop-misses-takeover-and-replacement.md) covers a takeover and a cell's replacement coordinator.
 
 **Cost.** Each address that neither answers nor refuses delays `stop` by 5 s. To end only a standby, send it SIGTERM.
 

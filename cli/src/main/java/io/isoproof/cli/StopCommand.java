@@ -6,7 +6,6 @@ import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,27 +42,14 @@ final class StopCommand implements Callable<Integer> {
   }
 
   /** Returns whether the coordinators of an unfinished fleet run have accepted the stop. */
-  private static boolean forwardStop(RunFiles files) {
+  private static boolean forwardStop(RunFiles files) throws InterruptedException {
     try {
       RunManifest manifest = files.readManifest();
       if (!manifest.usesFleet() || manifest.placement() == null || !files.needsHeal()) {
         return false;
       }
       try (Transport transport = manifest.openTransport()) {
-        FleetStop stop = new FleetStop(manifest, transport);
-        if (stop.stopCoordinator()) {
-          return true;
-        }
-        List<String> cells = stop.stopCells();
-        if (!cells.isEmpty()) {
-          System.out.printf(
-              "No root answers. Stopped %s. 'isoproof heal %s' ends and collects all cells.%n",
-              String.join(", ", cells), files.directory());
-        } else if (!files.isActive() && !manifest.listOtherCoordinators().isEmpty()) {
-          System.err.println(
-              "isoproof: warning: no coordinator answers. If a standby is about to take over, run 'isoproof stop' in its run directory.");
-        }
-        return !cells.isEmpty();
+        return new FleetStop(files, transport).stopWorkload();
       }
     } catch (IOException | ConfigurationException e) {
       System.err.println(

@@ -15,6 +15,7 @@ import io.isoproof.run.placement.Placement;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Json;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -252,6 +253,11 @@ final class CellCoordinators {
   private void announceAddresses() {
     var request = new AgentRequest.AddCoordinators(cell.runId(), listAddresses());
     listConnectedAgents().forEach(agent -> agent.postRequest(request));
+    try {
+      directory.addCoordinators(request.addresses());
+    } catch (IOException _) {
+      // The next announcement writes again.
+    }
   }
 
   private List<AgentSession> listConnectedAgents() {

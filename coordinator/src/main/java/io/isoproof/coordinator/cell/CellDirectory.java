@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The root's copy of a cell's run directory. Owned by the event loop. */
@@ -39,6 +40,9 @@ final class CellDirectory {
   private final TestConfiguration configuration;
   private @Nullable Placement placement;
 
+  /** Those of the planned coordinators, and then of their replacements. */
+  private List<String> coordinatorAddresses;
+
   CellDirectory(RunFiles root, RunManifest rootManifest, Cell cell) throws IOException {
     this.cell = cell;
     files = root.resolveCell(cell);
@@ -51,16 +55,19 @@ final class CellDirectory {
                 cell.agents())
             .createConfiguration();
     if (files.hasManifest()) {
-      placement = files.readManifest().placement();
+      RunManifest stored = files.readManifest();
+      placement = stored.placement();
+      coordinatorAddresses = requireNonNull(stored.localSettings().fleet()).coordinators();
     } else {
       placement = cell.placement();
+      coordinatorAddresses = cell.listCoordinatorAddresses();
       Files.createDirectories(files.directory());
-      writeManifest(placement);
+      writeManifest(placement, coordinatorAddresses);
     }
   }
 
-  private void writeManifest(@Nullable Placement newPlacement) throws IOException {
-    List<String> addresses = cell.listCoordinatorAddresses();
+  private void writeManifest(@Nullable Placement newPlacement, List<String> addresses)
+      throws IOException {
     files.writeManifest(
         new RunManifest(
             cell.runId(),
@@ -71,7 +78,7 @@ final class CellDirectory {
             false));
   }
 
-  private LocalSettings createSettings(List<String> coordinatorAddresses) {
+  private LocalSettings createSettings(List<String> addresses) {
     Duration agentTimeout = configuration.timeouts().agent();
     return new LocalSettings(
         List.of(),
@@ -81,7 +88,7 @@ final class CellDirectory {
         Map.of(),
         false,
         new LocalSettings.FleetSection(
-            coordinatorAddresses,
+            addresses,
             rootFleet.credentialsDirectory(),
             cell.agents().size() + cell.missingAgentCount(),
             agentTimeout.compareTo(JOIN_TIMEOUT) > 0 ? agentTimeout : JOIN_TIMEOUT),
@@ -128,8 +135,18 @@ final class CellDirectory {
     Placement merged =
         placement == null ? known : placement.mergeRecorders(known.toRecorderPlacement());
     if (!merged.equals(placement)) {
-      writeManifest(merged);
+      writeManifest(merged, coordinatorAddresses);
       placement = merged;
+    }
+  }
+
+  /** Stores those {@code addresses} that are new, for {@code isoproof stop} without a root. */
+  void addCoordinators(List<String> addresses) throws IOException {
+    List<String> merged =
+        Stream.concat(coordinatorAddresses.stream(), addresses.stream()).distinct().toList();
+    if (!merged.equals(coordinatorAddresses)) {
+      writeManifest(placement, merged);
+      coordinatorAddresses = merged;
     }
   }
 

@@ -480,6 +480,20 @@ class RootCoordinatorTest {
         .isEqualTo(manifest.listCells().getFirst().listCoordinatorAddresses());
   }
 
+  @Test
+  void cellsDirectoryHasTheAddressOfItsReplacementCoordinator() throws IOException {
+    formCells();
+    getCoordinator(0, 0).outageStartMillis = 30_000;
+    getCoordinator(0, 1).outageStartMillis = 30_000;
+
+    finishRun();
+
+    RunFiles cellFiles = new RunFiles(directory).resolveCell(manifest.listCells().getFirst());
+    assertThat(cellFiles.readManifest().localSettings().fleet().coordinators())
+        .hasSize(3)
+        .contains(listAgents(0).getLast().cellManifest.listenAddress());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rootEndsAFinishedCellThatAReplacementHasReopened(boolean leaveRunning) throws IOException {
