@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.coordinator.supervisor.WorkerSupervisor;
 import io.isoproof.coordinator.sweep.ClusterSweep;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunPhase;
@@ -51,8 +52,7 @@ class PlantedDefectTest {
     "agent.fault.FaultStateMachine, replayEntry, false, P4",
     "coordinator.run.ReadinessProbe, pollReadiness, true, must be one of",
     "coordinator.supervisor.Supervisors, isNodeExempt, false, must be one of [VALID]",
-    "coordinator.run.MachineMonitor, isLost, false, must be one of [VALID]",
-    "coordinator.supervisor.WorkerSupervisor, moveCutOffProcesses, false, needs no heal"
+    "coordinator.run.MachineMonitor, isLost, false, must be one of [VALID]"
   })
   void mutantViolatesAnInvariantInRareSchedules(
       String className, String methodName, boolean result, String expectedViolation)
@@ -69,6 +69,16 @@ class PlantedDefectTest {
 
     assertThat(new TakeoverAfterFailedNode().apply(1)).isEmpty();
     assertThat(loader.runSchedule(1, mutant).violation()).contains("was failed ends as exempt");
+  }
+
+  @Test
+  void cutOffWorkerThatIsNotMovedViolatesAnInvariant() throws Exception {
+    String className = WorkerSupervisor.class.getName();
+    MutatingClassLoader loader = new MutatingClassLoader(className::equals, CutOffWorker.class);
+    int mutant = findMutant(loader, className, "moveCutOffProcesses", false);
+
+    assertThat(new CutOffWorker().apply(1)).isEmpty();
+    assertThat(loader.runSchedule(1, mutant).violation()).contains("needs no heal");
   }
 
   private static int findMutant(
@@ -106,6 +116,32 @@ class PlantedDefectTest {
             });
         run.awaitEnd();
         new OutcomeOracle(run, new RunTruth(run, injector, false)).checkOutcomes();
+        return "";
+      } catch (AssertionError e) {
+        return e.toString();
+      }
+    }
+  }
+
+  /** The only worker's machine is cut off from the recorders until the coordinator has exited. */
+  public static final class CutOffWorker extends SweepScenario implements LongFunction<String> {
+    @Override
+    public String apply(long seed) {
+      try (fleet) {
+        startRun(DatabaseDefect.NONE);
+        run.scheduleInPhase(
+            RunPhase.RUNNING,
+            5_000,
+            () ->
+                injector.injectFailure(
+                    FailureInjector.Victim.WORKER,
+                    FailureInjector.FailureKind.PARTITION,
+                    PERMANENT));
+        run.awaitEnd();
+        injector.repairAll();
+        run.awaitEnd();
+        boolean healed = run.healRun();
+        new OutcomeOracle(run, new RunTruth(run, injector, healed)).checkOutcomes();
         return "";
       } catch (AssertionError e) {
         return e.toString();
