@@ -6,6 +6,6 @@
 
 **Cause.** The part before each possible separator counted as a secret, however short.
 
-**Fix.** Inside a word, such a part needs four characters, unless a shell operator follows it outside a query string. Without that exception, `PASSWORD=abc;exec` was not redacted. Before `,` or `&`, the text does not tell a short password from the start of a long one.
+**Fix.** Inside a word, such a part needs four characters, unless a shell operator follows it outside a query string. Without that exception, `PASSWORD=abc;exec` was not redacted. Before `,` or `&`, it is [redacted as a whole word](BUG-short-password-is-not-redacted.md).
 
 **Test.** `EmbeddedSecretTest.shortPrefixIsASecretOnlyAtTheEndOfAWord` and `findsTheValueThatTheProgramReceives`.

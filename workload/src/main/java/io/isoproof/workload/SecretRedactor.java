@@ -45,18 +45,35 @@ public final class SecretRedactor {
   }
 
   public SecretRedactor(DatabasePlugin plugin, Map<String, String> options) {
-    this(listSecrets(plugin, options));
+    this(
+        listSecrets(plugin, options),
+        options.values().stream()
+            .flatMap(value -> EmbeddedSecret.findShortPrefixes(value).stream())
+            .map(EmbeddedSecret::value)
+            .toList());
   }
 
   public SecretRedactor(Collection<String> secrets) {
-    // Longest first, because one secret may contain another.
+    this(secrets, List.of());
+  }
+
+  /** {@code shortPrefixes} are redacted only as whole words. */
+  private SecretRedactor(Collection<String> secrets, Collection<String> shortPrefixes) {
     patterns =
-        secrets.stream()
-            .flatMap(String::lines)
-            .filter(line -> !line.isBlank())
-            .sorted(Comparator.comparingInt(String::length).reversed())
-            .map(SecretRedactor::compilePattern)
+        Stream.concat(
+                formatPatterns(secrets),
+                formatPatterns(shortPrefixes).map(prefix -> "(?<!\\w)" + prefix + "(?!\\w)"))
+            .map(Pattern::compile)
             .toList();
+  }
+
+  private static Stream<String> formatPatterns(Collection<String> secrets) {
+    // Longest first, because one secret may contain another.
+    return secrets.stream()
+        .flatMap(String::lines)
+        .filter(line -> !line.isBlank())
+        .sorted(Comparator.comparingInt(String::length).reversed())
+        .map(SecretRedactor::formatPattern);
   }
 
   /** Returns the secret options, and each password inside the value of any option. */
@@ -72,13 +89,12 @@ public final class SecretRedactor {
         .toList();
   }
 
-  private static Pattern compilePattern(String secret) {
-    return Pattern.compile(
-        secret
-            .codePoints()
-            .mapToObj(Character::toString)
-            .map(SecretRedactor::formatCharacterPattern)
-            .collect(Collectors.joining()));
+  private static String formatPattern(String secret) {
+    return secret
+        .codePoints()
+        .mapToObj(Character::toString)
+        .map(SecretRedactor::formatCharacterPattern)
+        .collect(Collectors.joining());
   }
 
   private static String formatCharacterPattern(String character) {

@@ -2,12 +2,16 @@ package io.isoproof.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.DatabasePlugin;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +35,43 @@ class SecretRedactorTest {
   void redactsEachEscapedFormAndEachLine(String form) {
     assertThat(redactor.redactSecrets("login with <" + form + "> failed"))
         .isEqualTo("login with <[redacted]> failed");
+  }
+
+  private static SecretRedactor createRedactor(String command) {
+    DatabasePlugin plugin =
+        new DatabasePlugin() {
+          @Override
+          public String getName() {
+            return "test";
+          }
+
+          @Override
+          public Database openDatabase(Cluster cluster) {
+            throw new UnsupportedOperationException();
+          }
+        };
+    return new SecretRedactor(plugin, Map.of("start-command", command));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "server --auth password=x7q,user=tester",
+        "server --password x7q&wait",
+        "client db?password=x7q&ssl",
+        "server --config {auth:{password: x7q}}"
+      })
+  void redactsAShortPasswordBeforeASeparator(String command) {
+    assertThat(createRedactor(command).redactSecrets("wrong password 'x7q', AUTH x7q"))
+        .isEqualTo("wrong password '[redacted]', AUTH [redacted]");
+  }
+
+  @Test
+  void shortPrefixOfAPasswordIsKeptInsideOtherWords() {
+    assertThat(
+            createRedactor("DB_PASSWORD=e,Xk29fjQw exec server")
+                .redactSecrets("the server expects e,Xk29fjQw"))
+        .isEqualTo("the server expects [redacted]");
   }
 
   @Test

@@ -156,13 +156,17 @@ public final class PluginSettings {
   }
 
   SecretRedactor createRedactor() {
-    return new SecretRedactor(listSecrets());
+    return new SecretRedactor(plugin, mergePrivateOptions());
   }
 
   List<String> listSecrets() {
+    return SecretRedactor.listSecrets(plugin, mergePrivateOptions());
+  }
+
+  private Map<String, String> mergePrivateOptions() {
     Map<String, String> options = new HashMap<>(localOptions);
     options.putAll(secrets);
-    return SecretRedactor.listSecrets(plugin, options);
+    return options;
   }
 
   /** Returns the cluster with the options of all scopes. */

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
  * @param name the parameter that it is assigned to
  */
 public record EmbeddedSecret(String name, String value) {
+  /** A shorter part of a word is ordinary text, whose redaction would make a log unreadable. */
+  private static final int MIN_PREFIX_LENGTH = 4;
+
   /** ODBC's {@code Pwd}, but not the shell's variable, which is expanded or gets a directory. */
   private static final String PWD_NAME =
       "(?<![\\w$]|\\$\\{)(?:(?-i:Pwd)|pwd(?![\\\\\"' ]*+[=:][\\\\\"' ]*+[/.~$`]))";
@@ -58,12 +61,26 @@ public record EmbeddedSecret(String name, String value) {
    * depends on the syntax of {@code text}, which is unknown, each possible value is returned.
    */
   public static List<EmbeddedSecret> findSecrets(String text) {
+    return findSecrets(text, MIN_PREFIX_LENGTH);
+  }
+
+  /**
+   * Returns the values that {@link #findSecrets(String)} omits, because each may be only the first
+   * characters of a longer one, as {@code abc} is in {@code password=abc,def}.
+   */
+  public static List<EmbeddedSecret> findShortPrefixes(String text) {
+    List<EmbeddedSecret> secrets = findSecrets(text);
+    return findSecrets(text, 1).stream().filter(secret -> !secrets.contains(secret)).toList();
+  }
+
+  private static List<EmbeddedSecret> findSecrets(String text, int minPrefixLength) {
     Stream<EmbeddedSecret> parameters =
         PARAMETER_PATTERNS.stream()
             .flatMap(pattern -> pattern.matcher(text).results())
             .flatMap(
                 match ->
-                    ParameterValues.listValues(text, match.start(), match.end()).stream()
+                    ParameterValues.listValues(text, match.start(), match.end(), minPrefixLength)
+                        .stream()
                         .map(value -> new EmbeddedSecret(match.group(1), value)));
     Stream<EmbeddedSecret> urls =
         URL_PATTERN

@@ -15,9 +15,6 @@ final class ParameterValues {
 
   private static final int MAX_VALUE_COUNT = 16;
 
-  /** A shorter part of a word is ordinary text, whose redaction would make a log unreadable. */
-  private static final int MIN_PREFIX_LENGTH = 4;
-
   /**
    * A double-quoted string, a single-quoted string, an escaped character or a plain one. An {@code
    * &} ends the value before a parameter or a space.
@@ -36,8 +33,9 @@ final class ParameterValues {
    *
    * @param nameIndex the index in {@code text} at which the parameter's name starts
    * @param valueIndex the index at which its value starts
+   * @param minPrefixLength the length of the shortest value that may end inside a word
    */
-  static List<String> listValues(String text, int nameIndex, int valueIndex) {
+  static List<String> listValues(String text, int nameIndex, int valueIndex, int minPrefixLength) {
     List<String> values = new ArrayList<>();
     String rest = text.substring(valueIndex);
     char previous = nameIndex == 0 ? ' ' : text.charAt(nameIndex - 1);
@@ -45,6 +43,7 @@ final class ParameterValues {
     addWordPrefixes(
         rest.startsWith("\\\"") ? rest.replace("\\\"", "\"") : rest,
         previous == '?' || previous == '&',
+        minPrefixLength,
         values);
     // "NAME=VALUE", where the value may have spaces.
     if ((previous == '"' || previous == '\'')
@@ -61,7 +60,8 @@ final class ParameterValues {
   }
 
   /** Adds the first word of {@code text}, and its part before each separator. */
-  private static void addWordPrefixes(String text, boolean isInQuery, List<String> values) {
+  private static void addWordPrefixes(
+      String text, boolean isInQuery, int minPrefixLength, List<String> values) {
     StringBuilder value = new StringBuilder();
     Matcher token = TOKEN.matcher(text);
     boolean followsQuote = false;
@@ -76,7 +76,7 @@ final class ParameterValues {
               || (!isInQuery && SHELL_OPERATORS.indexOf(text.charAt(index)) >= 0);
       if (isOnlySeparators(text.substring(index, index + 1))
           && values.size() < MAX_VALUE_COUNT
-          && (endsWord || value.length() >= MIN_PREFIX_LENGTH)) {
+          && (endsWord || value.length() >= minPrefixLength)) {
         values.add(value.toString());
       }
       followsQuote = token.group(1) != null || token.group(2) != null;
