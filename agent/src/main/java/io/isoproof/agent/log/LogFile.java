@@ -1,5 +1,6 @@
 package io.isoproof.agent.log;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -23,6 +24,9 @@ final class LogFile implements Closeable {
   static final int OVERLAP_BYTES = 4 << 10;
 
   private static final int CHECKSUM_BYTES = 1 << 10;
+
+  /** Fewer NUL bytes in a row are taken for binary data in a line. */
+  private static final String SHORTEST_HOLE = "\0".repeat(32);
 
   /** What follows a {@link Segment} in its line. */
   enum End {
@@ -269,6 +273,34 @@ final class LogFile implements Closeable {
     if (limit > start) {
       String text = new String(buffer, start, limit - start, UTF_8);
       consumer.acceptSegment(new Segment(text, startsLine, end, bufferOffset + start));
+      if (text.contains(SHORTEST_HOLE)) {
+        passPartsAfterHoles(consumer, buffer, bufferOffset, start, limit, end);
+      }
+    }
+  }
+
+  /** A crash or a truncation can leave a hole between an unterminated line and the next one. */
+  private void passPartsAfterHoles(
+      SegmentConsumer consumer, byte[] buffer, long bufferOffset, int start, int limit, End end)
+      throws IOException {
+    // In ISO 8859-1, the index of a character is that of its byte.
+    String line = new String(buffer, start, limit - start, ISO_8859_1);
+    int holeIndex = line.indexOf(SHORTEST_HOLE);
+    while (holeIndex >= 0) {
+      int partStart = start + holeIndex;
+      while (partStart < limit && buffer[partStart] == 0) {
+        partStart++;
+      }
+      holeIndex = line.indexOf(SHORTEST_HOLE, partStart - start);
+      int partLimit = holeIndex < 0 ? limit : start + holeIndex;
+      passSegment(
+          consumer,
+          buffer,
+          bufferOffset,
+          partStart,
+          partLimit,
+          true,
+          holeIndex < 0 ? end : End.LINE);
     }
   }
 

@@ -420,6 +420,25 @@ class LogFollowerTest implements LogSource {
     verifyMatch("is corrupt");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {32, 4096, LogFile.BUFFER_BYTES - 12, 3 * LogFile.BUFFER_BYTES})
+  void lineAfterAnUnterminatedLineAndAHoleMatchesFromItsStart(int holeBytes) throws IOException {
+    patterns = List.of("^PANIC$");
+    startRun();
+    appendText(LOG, "checkpoin" + "\0".repeat(holeBytes));
+    follower.pollLogs();
+    appendText(LOG, "PANIC\n");
+    verifyMatch("PANIC");
+  }
+
+  @Test
+  void patternMatchesAcrossManyNulBytes() throws IOException {
+    patterns = List.of("ERROR.*corrupt");
+    startRun();
+    appendText(LOG, "ERROR: the page " + "\0".repeat(100) + " is corrupt\n");
+    verifyMatch("is corrupt");
+  }
+
   @Test
   void lineAfterAHoleOfNulBytesMatchesFromItsStart() throws IOException {
     patterns = List.of("^PANIC$");
