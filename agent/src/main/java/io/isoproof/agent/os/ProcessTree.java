@@ -91,29 +91,26 @@ public record ProcessTree(
 
   /**
    * Returns the tree of {@code servicePid}, with the daemons that this tree has started, and gives
-   * the service the marker.
+   * the service the marker. A manager loses it, so that its later services do not inherit it.
    */
   public ProcessTree identifyService(long servicePid) throws IOException {
     long serviceTicks = identify(servicePid, marker).startTicks;
-    long serviceManagerPid = findManagerPid(servicePid);
-    markProcess(servicePid);
+    List<ProcessEntry> managers = findManagers(servicePid);
+    // A service manager's child inherits no marker, or that of the node that launched the manager.
+    ProcessEntry.find(servicePid)
+        .filter(service -> !hasMarker(service))
+        .ifPresent(service -> markProcess(service, marker));
+    managers.forEach(manager -> markProcess(manager, "manager of " + marker));
     return new ProcessTree(
         servicePid,
         serviceTicks,
         CURRENT_BOOT_ID,
         marker,
         Math.max(0, serviceTicks - startTicks),
-        serviceManagerPid);
+        managers.isEmpty() ? 0 : managers.getFirst().pid());
   }
 
-  /**
-   * A service manager's child inherits no marker, or that of the node that launched the manager.
-   */
-  private void markProcess(long targetPid) {
-    ProcessEntry target = ProcessEntry.find(targetPid).orElse(null);
-    if (target == null || hasMarker(target)) {
-      return;
-    }
+  private static void markProcess(ProcessEntry target, String marker) {
     try {
       // Without CAP_SYS_RESOURCE, prlimit needs the user and the group of its target.
       Commands.runCommand(
@@ -123,19 +120,18 @@ public record ProcessTree(
               "--regid=" + target.readGroupId().orElse(0L),
               "--keep-groups",
               "prlimit",
-              "--pid=" + targetPid,
+              "--pid=" + target.pid(),
               "--locks=" + computeLockLimit(marker) + ":"));
     } catch (IOException e) {
-      LOGGER.warn("Cannot mark process {}: {}", targetPid, e.getMessage());
+      LOGGER.warn("Cannot mark process {}: {}", target.pid(), e.getMessage());
     }
   }
 
   /**
-   * Returns the oldest marked ancestor of {@code servicePid} if it is a manager, which may run
-   * other nodes too, and otherwise 0. Unlike a wrapper script, a manager gives a service a process
-   * group.
+   * Returns the marked ancestors of {@code servicePid} that are managers, which may run other nodes
+   * too, oldest first. Unlike a wrapper script, a manager gives a service a process group.
    */
-  private long findManagerPid(long servicePid) {
+  private List<ProcessEntry> findManagers(long servicePid) {
     List<ProcessEntry> chain =
         Stream.iterate(
                 ProcessEntry.find(servicePid),
@@ -145,10 +141,9 @@ public record ProcessTree(
             .toList();
     return chain.reversed().stream()
         .filter(this::hasMarker)
-        .findFirst()
-        .filter(entry -> !entry.readProcessGroupId().equals(chain.getFirst().readProcessGroupId()))
-        .map(ProcessEntry::pid)
-        .orElse(0L);
+        .takeWhile(
+            entry -> !entry.readProcessGroupId().equals(chain.getFirst().readProcessGroupId()))
+        .toList();
   }
 
   private static String readBootId() {
@@ -188,7 +183,7 @@ public record ProcessTree(
                 && (managerPid == 0 || !hasLockLimitOfAnotherMarker(entry)));
   }
 
-  /** Another node's service keeps the environment of a shared manager, but not its limit. */
+  /** Another service keeps the environment of a shared manager, but not its limit. */
   private boolean hasLockLimitOfAnotherMarker(ProcessEntry entry) {
     String softLimit = entry.readFileLockLimits().split(" ", -1)[0];
     return softLimit.matches("[0-9]{19}")

@@ -2,6 +2,7 @@ package io.isoproof.agent.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
@@ -130,6 +131,67 @@ class DaemonMembershipTest {
       verifyKillReachesDaemon(otherService);
     } finally {
       otherService.kill();
+    }
+  }
+
+  @Test
+  void killExcludesADaemonOfAServiceThatTheManagerStartsLater() throws IOException {
+    Files.writeString(directory.resolve("other.sh"), DAEMON_SCRIPT.formatted("env"));
+    Files.writeString(
+        directory.resolve("manager.sh"),
+        """
+        setsid sh -c 'echo $$ > pid; exec sleep 600' &
+        until test -e identified; do sleep 0.01; done
+        setsid sh other.sh &
+        wait
+        """);
+    ProcessTree service = startService("setsid --fork sh manager.sh");
+    Files.createFile(directory.resolve("identified"));
+    Polling.waitUntil(Duration.ofSeconds(60), () -> Files.exists(directory.resolve("started")));
+    ProcessEntry otherDaemon = findProcess("daemon.pid");
+    try {
+      service.kill();
+
+      assertThat(service.isRootAlive()).isFalse();
+      assertThat(otherDaemon.isAlive()).isTrue();
+    } finally {
+      ProcessTree.killProcesses(List.of(otherDaemon));
+    }
+  }
+
+  @Test
+  void killReachesALaterDaemonOfAServiceUnderItsOwnManager() throws IOException {
+    Files.writeString(
+        directory.resolve("service.sh"),
+        "echo $$ > pid; until test -e identified; do sleep 0.01; done; %sexec sleep 600"
+            .formatted(DAEMON_SCRIPT.formatted("env")));
+    ProcessTree service = startService("setsid --fork sh -c 'setsid sh service.sh & wait'");
+    Files.createFile(directory.resolve("identified"));
+    verifyKillReachesDaemon(service);
+  }
+
+  /** The agent dies during the start command, and the disk has accepted no write since before. */
+  @Test
+  @ExpectedToFail(
+      value = "neither a file nor a marker links the manager's service to the run",
+      withExceptions = AssertionError.class)
+  void managedServiceOfAnUnrecordedStartCommandIsKilled() throws IOException {
+    var unrecorded = new UnrecordedService(directory.resolve("n1.json"), directory.toString());
+    String script =
+        "env -u ISOPROOF_PROCESS prlimit --locks=unlimited: setsid --fork sh -c 'echo $$ > pid; exec sleep 600'; until test -s pid; do sleep 0.01; done";
+    Commands.runAsTree(
+        List.of("sh", "-c", script),
+        unrecorded.computeMarker(),
+        directory,
+        directory.resolve("log"),
+        _ -> {});
+    ProcessEntry service = findProcess("pid");
+    try {
+      unrecorded.killProcesses();
+
+      assertThat(service.isAlive()).isFalse();
+    } finally {
+      ProcessTree.killProcesses(List.of(service));
     }
   }
 
