@@ -10,4 +10,4 @@
 
 **Test.** `CleanStopTest.restartedAgentContinuesACleanStop`, `restartedAgentStopsAServerThatHasHadNoSignal` and `restartedAgentKeepsTheCodeOfAServerThatWasReaped`; `NodeJournalTest.restartedAgentCompletesACleanStopUnderARestartLoop`.
 
-**Limit.** The code of a server that a running wrapper or init reaps while no agent runs is lost with the agent's pidfd. Then the wrapper's code stands in if it exits on its own, and otherwise the stop is not checked.
+**Limit.** The code of a server that a running wrapper or init reaps while no agent runs is lost with the agent's pidfd. Then the stop is [not checked](BUG-lost-server-code-passes-stop.md).

@@ -6,6 +6,7 @@ import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.network.NodeProcess;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.ExitCodeReader;
 import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
@@ -323,6 +324,17 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
   public Optional<StopResult> continueStop(Duration timeout) throws IOException {
     return new CleanStop(name, getIncarnation(), List.of(), null, this::findServers, logFile)
         .continueStop(timeout);
+  }
+
+  /** Before Linux 6.15, the wrapper's code stands in also if the agent does not restart. */
+  @Override
+  public boolean needsServerExitCode() {
+    ExitWatcher watcher = getIncarnation().exitWatcher();
+    if (watcher == null || !ExitCodeReader.isSupportedByKernel()) {
+      return false;
+    }
+    List<ProcessEntry> servers = StopProgress.readProgress(getIncarnation(), watcher).servers();
+    return !servers.isEmpty() && !NodeProcesses.containsPid(servers, getTree().pid());
   }
 
   @Override

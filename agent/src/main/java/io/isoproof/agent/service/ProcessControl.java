@@ -90,6 +90,14 @@ public interface ProcessControl {
     return Optional.empty();
   }
 
+  /**
+   * Returns whether a stop is clean only with a wrapped server's own exit code, which is lost if
+   * {@link #continueStop} has returned empty.
+   */
+  default boolean needsServerExitCode() {
+    return false;
+  }
+
   /** Returns whether this agent incarnation started the process, and so holds its pipes. */
   boolean hasPipes();
 

@@ -301,7 +301,9 @@ final class SupervisedProcess {
     StopResult result = control.stopProcess(Role.NODE, timeout, () -> {});
     recordStopResult(
         new StopResult(
-            result.timedOut(), result.abnormalExitCode(), result.unobserved() || !exited),
+            result.timedOut(),
+            result.abnormalExitCode(),
+            result.unobserved() || !exited || control.needsServerExitCode()),
         timeout);
   }
 

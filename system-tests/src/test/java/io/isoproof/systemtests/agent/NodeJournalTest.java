@@ -355,6 +355,18 @@ class NodeJournalTest {
         .isEmpty();
   }
 
+  /** The wrapper reads its server's output, so it keeps running and reaps the server. */
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void stopWhoseServerIsReapedWithoutAnAgentIsNotClean(
+      Environment environment, @TempDir Path directory) throws Exception {
+    assumeTrue(ExitCodeReader.isSupportedByKernel(), "this test needs Linux 6.15");
+    assertThat(
+            listExitsOfInterruptedRestart(environment, directory, "output=$(SERVER); exit 0", 101))
+        .extracting(ProcessEvent::kind)
+        .containsExactly(Kind.STOP_UNOBSERVED);
+  }
+
   private static List<ProcessEvent> listExitsOfInterruptedRestart(
       Environment environment, Path directory, String wrapper, int exitCode) throws Exception {
     try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
