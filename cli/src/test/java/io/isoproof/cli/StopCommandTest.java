@@ -17,6 +17,7 @@ import io.isoproof.transport.Protocol;
 import io.isoproof.transport.Request;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code stop} in the directory of a fleet run whose coordinator has died. */
 class StopCommandTest {
-  private static final String HOST = "127.0.0.1";
+  private static final InetAddress HOST = InetAddress.getLoopbackAddress();
 
   @TempDir Path directory;
   @AutoClose Transport transport;
@@ -66,7 +67,7 @@ class StopCommandTest {
             AgentProtocols.SCOPE, List.of(StatusRequest.class), AgentProtocols.IDLE_TIMEOUT);
     int port =
         transport.listen(new InetSocketAddress(HOST, 0), protocol, handler).getAddress().getPort();
-    return new Placement.Location("coordinator", "agent", HOST, port);
+    return new Placement.Location("coordinator", "agent", HOST.getHostAddress(), port);
   }
 
   private static RunManifest createManifest(

@@ -33,7 +33,7 @@ final class FrameDispatcher extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameDispatcher.class);
-  private static final String HELLO_PREFIX = "isoproof/5 ";
+  private static final String HELLO_PREFIX = "isoproof/" + Protocol.VERSION + " ";
   private static final long MIN_HEARTBEAT_INTERVAL_MILLIS = 1000;
   private static final int HEARTBEATS_PER_IDLE_TIMEOUT = 4;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 30;

@@ -13,4 +13,7 @@ import java.util.List;
  * @param idleTimeout closes the connection when nothing arrives for this long. Zero disables the
  *     timeout. An idle peer sends a heartbeat after a quarter of it, but at most one a second.
  */
-public record Protocol(String scope, List<Class<?>> requestTypes, Duration idleTimeout) {}
+public record Protocol(String scope, List<Class<?>> requestTypes, Duration idleTimeout) {
+  /** Must be equal at both ends of a connection. */
+  public static final int VERSION = 5;
+}

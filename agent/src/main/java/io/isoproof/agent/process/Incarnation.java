@@ -4,6 +4,7 @@ import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
+import io.isoproof.transport.Protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param exitWatcher null unless the process is a node that runs in the foreground
  * @param serverSockets the sockets on which the node's server listened when it was last ready
  * @param servers the owners of {@code serverSockets} at that time, without their children
+ * @param protocolVersion that of the agent that started the process, or 0 for an earlier release
  */
 record Incarnation(
     ProcessTree tree,
@@ -22,14 +24,15 @@ record Incarnation(
     String workingDirectory,
     @Nullable ExitWatcher exitWatcher,
     @Nullable ListeningSockets serverSockets,
-    @Nullable List<ProcessEntry> servers) {
+    @Nullable List<ProcessEntry> servers,
+    int protocolVersion) {
   Incarnation(
       ProcessTree tree,
       Signal stopSignal,
       boolean service,
       String workingDirectory,
       @Nullable ExitWatcher exitWatcher) {
-    this(tree, stopSignal, service, workingDirectory, exitWatcher, null, null);
+    this(tree, stopSignal, service, workingDirectory, exitWatcher, null, null, Protocol.VERSION);
   }
 
   boolean isCleanExit(int exitCode) {
@@ -38,13 +41,13 @@ record Incarnation(
 
   Incarnation withWorkingDirectory(String directory) {
     return new Incarnation(
-        tree, stopSignal, service, directory, exitWatcher, serverSockets, servers);
+        tree, stopSignal, service, directory, exitWatcher, serverSockets, servers, protocolVersion);
   }
 
   Incarnation withServerSockets(ListeningSockets sockets) {
     List<ProcessEntry> owners =
         NodeProcesses.selectTopmostProcesses(sockets.selectOwners(tree.findMembers()));
     return new Incarnation(
-        tree, stopSignal, service, workingDirectory, exitWatcher, sockets, owners);
+        tree, stopSignal, service, workingDirectory, exitWatcher, sockets, owners, protocolVersion);
   }
 }

@@ -10,6 +10,7 @@ import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
+import io.isoproof.transport.Protocol;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,10 +79,11 @@ public final class LinuxProcesses {
 
   /**
    * Kills what earlier agent incarnations started without a record, and returns the names of the
-   * nodes among it.
+   * nodes among it. Also kills the recorders of other releases.
    */
   public Set<String> killUnrecordedProcesses() throws IOException {
     preparations.killEarlierCommands();
+    killIncompatibleRecorders();
     Set<String> names = killUnrecordedServices();
     Path codeDirectory = stateDirectory.resolve(RECORD_DIRECTORY, "exit-codes");
     if (!Files.exists(codeDirectory)) {
@@ -100,6 +102,21 @@ public final class LinuxProcesses {
       }
     }
     return names;
+  }
+
+  /** They would refuse every connection. Their restarts continue from their directories. */
+  private void killIncompatibleRecorders() throws IOException {
+    for (var stored : readRecordFiles(stateDirectory, LinuxProcess.StoredIncarnation.class)) {
+      Incarnation incarnation = stored.incarnation();
+      if (stored.request().role() == Role.RECORDER
+          && incarnation.protocolVersion() != Protocol.VERSION
+          && incarnation.tree().isRootAlive()) {
+        LOGGER.warn(
+            "Killing the recorder {}, which another Isoproof version has started",
+            stored.request().name());
+        incarnation.tree().kill();
+      }
+    }
   }
 
   /** A watcher's arguments keep a renamed run's former path, but its working directory moves. */

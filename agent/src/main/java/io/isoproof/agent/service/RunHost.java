@@ -40,8 +40,8 @@ public interface RunHost {
   }
 
   /**
-   * Kills the initialization commands of earlier agent incarnations, and the nodes whose record
-   * they could not write. Returns the names of those nodes.
+   * Kills the initialization commands of earlier agent incarnations, the recorders of other
+   * releases, and the nodes whose record could not be written. Returns the names of those nodes.
    */
   default Set<String> killUnrecordedProcesses() throws IOException {
     return Set.of();

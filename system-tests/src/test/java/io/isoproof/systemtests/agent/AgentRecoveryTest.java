@@ -7,11 +7,13 @@ import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
@@ -182,6 +184,32 @@ class AgentRecoveryTest {
       assertThatThrownBy(() -> agent.call(new AgentRequest.ListFiles(RUN_ID, "logs")))
           .hasMessageContaining("has not opened");
       agent.rejoinRun(5);
+      waitUntil("the recorder restarts", () -> agent.getProcess("r1").pid() != recorderPid);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void agentRestartsOnlyARecorderOfAnEarlierRelease(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 0)) {
+      long recorderPid = agent.call(agent.createRecorderRequest()).pid();
+      agent.killAgent();
+      agent.startAgent();
+      agent.rejoinRun(1);
+      assertThat(agent.getProcess("r1").pid()).isEqualTo(recorderPid);
+      ProcessTree recorder = ProcessTree.identify(recorderPid, "");
+      assertThat(recorder.isRootAlive()).isTrue();
+
+      agent.killAgent();
+      Path recordFile = agent.resolveRunFile("agents/n1/processes/r1.json");
+      ObjectNode record = DurableFiles.readJson(recordFile, ObjectNode.class);
+      record.withObject("/incarnation").remove("protocolVersion");
+      DurableFiles.writeJson(recordFile, record);
+      agent.startAgent();
+      agent.rejoinRun(1);
+
+      assertThat(recorder.isRootAlive()).isFalse();
       waitUntil("the recorder restarts", () -> agent.getProcess("r1").pid() != recorderPid);
     }
   }
