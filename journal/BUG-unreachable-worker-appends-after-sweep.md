@@ -8,7 +8,7 @@
 
 **Fix.** Nothing can prevent the append: a hang can begin between any check and the request, and the database knows no fence. Its completion can be refused. Before a cluster's reads, the coordinator has the recorders close the streams of its replaced processes, and of those that stopped reporting in the workload or the probe. The append is then indeterminate, as after a kill.
 
-**Limit.** The closure is not stored, but repeated with each status request. A recorder that the coordinator does not reach, or that has just restarted, can still accept the completion, which gives 2 as before.
+**Limit.** The closure is not stored, but repeated with each status request. A recorder that the coordinator does not reach, or that has just restarted, can still accept the completion, which [gives 2 as before](BUG-minority-recorder-accepts-closed-stream.md).
 
 **Cost.** The last completions of such a process are not recorded. `GetStatus` has a new field.
 
