@@ -8,7 +8,7 @@
 
 **Fix.** It is no first start if an agent refuses the run because it has ended or has another coordinator. A successor also needs two agents that serve the run without an epoch.
 
-**Limit.** A standby that is cut off together with a second agent before the first epoch can still make such a move.
+A coordinator that is cut off together with a second agent needed [another fix](BUG-partition-at-first-start-forks-history.md).
 
 **Cost.** A successor that reaches only one agent before the first epoch cannot start the run.
 

@@ -225,7 +225,8 @@ final class RecorderReplacer {
         || isMajority(statuses, RecorderStatus::complete)
         || context.fleet().listConnectedAgents().stream()
             .anyMatch(AgentSession::knowsOtherCoordinator)
-        || (hasPredecessor && statuses.stream().anyMatch(RecorderStatus::complete))) {
+        || (hasPredecessor && statuses.stream().anyMatch(RecorderStatus::complete))
+        || (mayHaveOtherCoordinator() && !reachesPlannedMajority(statuses))) {
       return false;
     }
     // A standby that reaches only its own agent may have been cut off before the first epoch.
@@ -234,6 +235,30 @@ final class RecorderReplacer {
         || (!context.host().isFinishRequested()
             && serving.size() > 1
             && serving.stream().allMatch(agent -> agent.getDescription().epoch() == 0));
+  }
+
+  /** The root of a cell replaces a coordinator that it cannot reach. */
+  private boolean mayHaveOtherCoordinator() {
+    return hasPredecessor
+        || !context.host().getManifest().listOtherCoordinators().isEmpty()
+        || context.getConfiguration().database().belongsToCell();
+  }
+
+  /**
+   * Returns whether the recorder or the agent answers at a majority of the locations of placement
+   * epoch 0. At most one side of a partition has that majority, so no two sides each complete a
+   * first start with their own replacements.
+   */
+  private boolean reachesPlannedMajority(List<RecorderStatus> statuses) {
+    return isMajority(
+        statuses,
+        status -> {
+          Location initial = initialLocations.get(status.index());
+          return initial.placementEpoch() == 0
+              && (context.fleet().isAgentResponsive(initial.agent())
+                  || (RecorderSupervisor.isReachable(status)
+                      && initial.equals(getLocations().get(status.index()))));
+        });
   }
 
   /**
@@ -269,8 +294,8 @@ final class RecorderReplacer {
         && context.host().getManifest().usesFleet()
         && locationsWithRequiredDisk.add(location)) {
       context.printMessage(
-          "recorder %s is not replaced, because it may have the only copy of recorded operations. Restore agent %s, with an empty directory only if its disk is lost"
-              .formatted(location.name(), location.agent()));
+          "recorder %s is not replaced, because it may have the only copy of recorded operations. Restore agent %s with the same host (%s) and first-port, and with an empty directory only if its disk is lost"
+              .formatted(location.name(), location.agent(), location.host()));
     }
     return !verified;
   }

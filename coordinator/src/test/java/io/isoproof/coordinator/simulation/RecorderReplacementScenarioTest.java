@@ -190,7 +190,8 @@ class RecorderReplacementScenarioTest {
     scheduleOutage(run, 600_000, "r2", "r3");
     run.awaitEnd();
     assertThat(run.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.UNKNOWN);
-    assertThat(simulator.formatTrace()).contains("recorder r1 is not replaced");
+    assertThat(simulator.formatTrace())
+        .contains("recorder r1 is not replaced", "with the same host (recorder-1)");
 
     simulator.sleepMillis(600_000);
     assertThat(run.healRun()).isTrue();

@@ -77,6 +77,9 @@ final class SimulatedMachine {
   /** The one machine to which it has no route, or null. */
   SimulatedMachine unreachableMachine;
 
+  /** It has routes only to machines with the same index. */
+  int partitionIndex;
+
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private SimulatedAgent agent;
   private boolean powered = true;
@@ -123,6 +126,7 @@ final class SimulatedMachine {
     return equals(other)
         || (isOnline()
             && other.isOnline()
+            && partitionIndex == other.partitionIndex
             && !other.equals(unreachableMachine)
             && !equals(other.unreachableMachine));
   }

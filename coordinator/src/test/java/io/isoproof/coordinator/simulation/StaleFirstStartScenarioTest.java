@@ -7,6 +7,8 @@ import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.schedule.ScheduleOptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A coordinator has missed everything since the recorders' first start, so it knows of no epoch.
@@ -37,6 +39,24 @@ class StaleFirstStartScenarioTest {
     assertThat(simulator.formatTrace())
         .contains("machine-2: cannot read the run's log")
         .doesNotContainPattern("machine-2: recorder r. moves");
+  }
+
+  /** The first three machines have the recorders, and machine-4 is the spare. */
+  @ParameterizedTest
+  @CsvSource({"machine-2, machine-1", "machine-1, machine-2"})
+  void coordinatorThatIsCutOffWithASpareMovesNoRecorder(String minorityName, String majorityName) {
+    runAfterMessage(
+        "machine-2: standing by",
+        () -> {
+          fleet.getMachine(minorityName).partitionIndex = 1;
+          fleet.getMachine("machine-4").partitionIndex = 1;
+        });
+
+    run.awaitEnd();
+
+    assertThat(simulator.formatTrace())
+        .containsPattern(majorityName + ": recorder r. moves from " + minorityName)
+        .doesNotContainPattern(minorityName + ": recorder r. moves");
   }
 
   @Test
