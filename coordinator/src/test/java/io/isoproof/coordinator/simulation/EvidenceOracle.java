@@ -261,9 +261,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                         !truth
                             .getSamples(node)
                             .ready()
-                            .containsAll(
-                                findLastCheckMillis(dueMillis) - computeCheckDelayMillis(node),
-                                decisionMillis))
+                            .containsAll(findCheckStartMillis(node, dueMillis), decisionMillis))
             || truth.log.getFaults().stream()
                 .filter(
                     earlier ->
@@ -279,14 +277,17 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
         skip);
   }
 
-  /** Returns the start of the time without a coordinator just before {@code dueMillis}, if any. */
-  private long findLastCheckMillis(long dueMillis) {
+  /**
+   * Returns the start of the last interval before {@code dueMillis} in which a coordinator ran for
+   * long enough to find {@code node} ready.
+   */
+  private long findCheckStartMillis(Node node, long dueMillis) {
+    long delayMillis = computeCheckDelayMillis(node);
     long millis = dueMillis;
-    while (millis > 0
-        && !truth.observer.coordinated.containsAll(millis - TOLERANCE_MILLIS, millis)) {
+    while (millis > 0 && !truth.observer.coordinated.containsAll(millis - delayMillis, millis)) {
       millis -= SimulatedFleet.TICK_MILLIS;
     }
-    return millis;
+    return millis - delayMillis;
   }
 
   /** If a coordinator's machine cannot reach the node, its agent may be the first to try next. */

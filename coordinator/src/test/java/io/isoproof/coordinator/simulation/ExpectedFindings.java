@@ -501,7 +501,10 @@ record ExpectedFindings(RunTruth truth) {
         truth.log.getFaults().stream()
             .anyMatch(fault -> fault.specification().targets().contains(node.name()));
     if (!node.isDefective() || database.brokenMillis < 0) {
-      return Certainty.of(false, isTarget && lacksQuorum);
+      // A server that exits in its recovery begins it again, within the same timeouts.recovery.
+      boolean repeatsRecovery =
+          node.isDefective() && !database.restartExitMillis.isEmpty() && missesRecovery(node);
+      return Certainty.of(false, isTarget && (lacksQuorum || repeatsRecovery));
     }
     return Certainty.of(
         database.isBrokenByFault
@@ -555,12 +558,19 @@ record ExpectedFindings(RunTruth truth) {
   }
 
   private Certainty hasFailedExit(SimulatedDatabase database) {
-    // Only a worker's status shows that a server had committed before its exit.
+    // Only a worker's status and the node's report show that a server committed before its exit.
+    SimulatedMachine workerMachine = database.exitCommitMachine;
+    SimulatedMachine nodeMachine = truth.getDefectiveNode(database).machine();
     boolean mayLoseCommit =
-        isRestartExitDisturbed(
-            database,
-            failure -> failure.victim() != Victim.CHECKER,
-            Set.of(TargetRole.WORKER, TargetRole.AGENT, TargetRole.COORDINATOR));
+        workerMachine != null
+            && isRestartExitDisturbed(
+                database,
+                failure ->
+                    (failure.victim() == Victim.WORKER && failure.machine().equals(workerMachine))
+                        || failure.stopsWorkers(workerMachine)
+                        || failure.hidesAgent(nodeMachine)
+                        || truth.disturbsCoordinator(failure),
+                Set.of(TargetRole.WORKER, TargetRole.AGENT, TargetRole.COORDINATOR));
     return isReported(database, DatabaseDefect.NODE_EXIT)
         .and(Certainty.of(!mayLoseCommit, true))
         .or(

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Samples the true state of a run's machines and clusters at each tick. */
@@ -36,12 +37,15 @@ final class RunObserver {
    *
    * @param planCommits the plan's times of those commits, on their workers' and the coordinator's
    *     clocks
+   * @param sweepWithoutRoute when a task of the sweep ran on a machine without a route to an online
+   *     node machine, and no reporting agent of another machine had a worker process of the cluster
    */
   record ClusterSamples(
       TickSet quorum,
       TickSet load,
       TickSet commits,
       TickSet planCommits,
+      TickSet sweepWithoutRoute,
       List<NodeSamples> nodes) {}
 
   /** When the start of the workload was logged, or -1. */
@@ -117,6 +121,7 @@ final class RunObserver {
         new TickSet(),
         new TickSet(),
         new TickSet(),
+        new TickSet(),
         Stream.generate(() -> new NodeSamples(new TickSet(), new TickSet(), new TickSet()))
             .limit(database.nodeCount)
             .toList());
@@ -154,6 +159,32 @@ final class RunObserver {
     commits.addSample(
         run.simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING) - run.clockPauseMillis,
         true);
+  }
+
+  void observeSweepAttempt(SimulatedWorker worker) {
+    long nowMillis = run.simulator.getNowMillis();
+    boolean lacksRoute =
+        IntStream.range(0, worker.database.nodeCount)
+            .mapToObj(worker.database::getNode)
+            .anyMatch(
+                node ->
+                    node != null
+                        && node.machine.isOnline()
+                        && worker.machine.isOnline()
+                        && !worker.machine.hasRoute(node.machine));
+    getSamples(worker.database)
+        .sweepWithoutRoute()
+        .addSample(
+            nowMillis,
+            lacksRoute
+                && run.fleet.listProcesses(SimulatedWorker.class).stream()
+                    .filter(other -> other.database.equals(worker.database))
+                    .filter(other -> !other.machine.equals(worker.machine))
+                    .allMatch(
+                        other ->
+                            getSamples(other.machine)
+                                .agentAway()
+                                .containsAny(nowMillis - SimulatedFleet.TICK_MILLIS, nowMillis)));
   }
 
   long countCommits(SimulatedDatabase database) {

@@ -15,7 +15,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunSimulationTest {
   private static final int SCHEDULE_COUNT = Integer.getInteger("isoproof.runScheduleCount", 1_000);
@@ -57,12 +56,6 @@ class RunSimulationTest {
     if (!violations.isEmpty()) {
       throw violations.getFirst();
     }
-  }
-
-  @Test
-  @ExpectedToFail(value = "the violations are not diagnosed", withExceptions = AssertionError.class)
-  void undiagnosedSchedulesKeepTheInvariants() {
-    LongStream.of(3_881_854).forEach(RunSimulationTest::assertNoVariedViolation);
   }
 
   /** Random schedules reach some of these combinations only once in tens of thousands. */
@@ -377,6 +370,22 @@ class RunSimulationTest {
   @ValueSource(longs = {3_809_538, 3_816_800})
   void faultOfAHungDatabaseIsStuckOnATargetWithoutQuorum(long seed) {
     assertNoVariedViolation(seed);
+  }
+
+  @Test
+  void probeAwaitsTheMoveOfAWorkerWithoutARouteToTheOnlyNode() {
+    assertNoVariedViolation(3_881_854);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4_300_193, 4_301_791})
+  void faultIsStuckIfARepeatedRecoveryExceedsItsTimeout(long seed) {
+    assertNoVariedViolation(seed);
+  }
+
+  @Test
+  void faultIsSkippedWhileASuccessorChecksATargetThroughAgents() {
+    assertNoVariedViolation(4_301_139);
   }
 
   @Test

@@ -103,6 +103,9 @@ final class SimulatedDatabase {
   /** When it did so after a restart, before it was known to be ready. */
   final List<Long> restartExitMillis = new ArrayList<>();
 
+  /** The machine of the worker process whose commit caused that exit, or null. */
+  SimulatedMachine exitCommitMachine;
+
   /** Whether the defect also stalls the last node. */
   boolean alsoStalls;
 

@@ -69,10 +69,11 @@ final class SimulatedNode extends SimulatedProcess {
   }
 
   /** Notes that a transaction of the workload has committed through this node. */
-  void observeCommit() {
+  void observeCommit(SimulatedWorker worker) {
     if (restartExit == RestartExit.AT_FIRST_COMMIT && hasDefect(DatabaseDefect.NODE_EXIT)) {
       database.markDefect();
       database.defectDelayMillis = simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING);
+      database.exitCommitMachine = worker.machine;
       exitAfterRestart(PANIC_EXIT_CODE);
     }
   }

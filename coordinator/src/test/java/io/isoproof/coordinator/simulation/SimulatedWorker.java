@@ -208,6 +208,7 @@ final class SimulatedWorker extends SimulatedProcess {
       return null;
     }
     if (!(task instanceof WorkerRequest.Start)) {
+      run.observer.observeSweepAttempt(this);
       return new SimulatedSweepTasks(this).attemptTask(task);
     }
     if (markerKey != null
@@ -249,7 +250,7 @@ final class SimulatedWorker extends SimulatedProcess {
             NodeCommits::mergeCommits);
       }
       if (serves) {
-        node.observeCommit();
+        node.observeCommit(this);
       }
     }
   }

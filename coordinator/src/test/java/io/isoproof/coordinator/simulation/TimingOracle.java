@@ -27,6 +27,9 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
   /** The round trip for each further page, where production has a thousand times as many keys. */
   private static final long PAGE_MILLIS = 2L * SimulatedFleet.TICK_MILLIS;
 
+  /** How long a node must be silent before the sweep moves a worker process to another machine. */
+  private static final long MOVE_DELAY_MILLIS = 10_000;
+
   /** When the first standby replaces a coordinator whose machine does not answer. */
   private static final long TAKEOVER_MILLIS = 12_000;
 
@@ -94,7 +97,9 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
 
   /** A finished sweep starts again if a machine returns while another cluster is being swept. */
   private void checkSweep(SimulatedDatabase database, long startMillis, long endMillis) {
-    long limitMillis = computeSweepLimitMillis(database);
+    boolean needsMove =
+        truth.observer.getSamples(database).sweepWithoutRoute().containsAny(startMillis, endMillis);
+    long limitMillis = computeSweepLimitMillis(database) + (needsMove ? MOVE_DELAY_MILLIS : 0);
     long firstEndMillis =
         Math.max(
             startMillis,
