@@ -12,6 +12,15 @@ the oracle changes only where it misreads the ground truth. The first three seed
 | 374388 | A broken route makes a standby fence two agents. The old coordinator's only prober is on its own machine, and it logs a machine as lost that two others reach | The product. Rule 4 needs two machines, and the exception for small fleets counted reporting agents | One prober decides only if no other machine answers its probes |
 | 396697 | A replica stalls before it applies the marker, so `heal` does not sweep: exit 2 | The oracle. Rule 1 needs the marker on every reachable node, and the oracle looked only in the cluster's log | The marker must have committed before a readable node's stall |
 
+These seeds have a `ScheduleVariation`, and the oracle was wrong in each.
+
+| Seeds | Situation | Why the product is right | What the oracle now permits |
+|---|---|---|---|
+| 3881854 | The only worker process has no route to the only node, and the sweep takes 15 s | The process moves after 10 s of silence, well within the probe's `timeouts.recovery` | 10 s more, if a task ran without a route to a node and no other machine had a process of the cluster |
+| 4300193, 4301791 | A server exits at the end of a recovery of over 30 s and recovers again: exit 3 | The target was not ready within `timeouts.recovery` | A stuck fault, if its target exited in a restart and was not ready for about that long |
+| 4301139 | A successor without a route to a target skips a fault 5 s after its takeover | The earlier fault is in step 6 until an agent finds the target ready | After a takeover, the same time for agents' checks as after a recovery |
+| 4306445 | A replaced worker process reads one node 35 s after a confirmed loss, and gets appends that were published since | The nodes agreed when the loss ended the sweep | Only lists from before that result show that a node lags |
+
 Wrong guess: the partition of the coordinator seemed to cause the `unknown` of seed 216891. The outcome was decided before it.
 
 In that seed the timeline gives up on the agent after `timeouts.agent` and 15 s, but the logs wait longer, and the agent returns in between.
@@ -39,6 +48,7 @@ pending until its result is journaled, and a node without a confirmation ends un
 | A repeated heal causes a skip | The fault was inherited as stuck at any time | It was inherited before the skip, and not healed in between |
 | A local run with a stuck partition of its only worker needs `heal` | The fault was ever stuck | It is still stuck when the first sweep fails |
 | A step awaits a recorder after a peer's recent restart | Always | Only without a spare |
+| An exit after a commit passes, because the commit is not known | Near any failure but a checker's | Near a failure of a coordinator, of the node's agent, or of the agent or a worker process on the committing machine |
 
 The first of these four exposed two needless skips. `RunSimulationTest` pins each seed for which the oracle was corrected, and the commit of each correction cites its rule.
-An independent reviewer found the last six rows.
+An independent reviewer found the last seven rows.

@@ -212,6 +212,10 @@ final class RunObserver {
     if (record instanceof ClusterSwept sweep) {
       if (loggedSweeps.add(sweep)) {
         sweptMillisByCluster.put(sweep.clusterIndex(), logEndMillis);
+        run.databases
+            .get(sweep.clusterIndex())
+            .reads
+            .recordResult(sweep.failure() == null && sweep.lostKey() != null);
       }
       if (sweep.failure() == null) {
         sweptClusters.add(sweep.clusterIndex());

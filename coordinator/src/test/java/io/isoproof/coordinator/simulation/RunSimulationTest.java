@@ -389,6 +389,11 @@ class RunSimulationTest {
   }
 
   @Test
+  void readAfterAConfirmedLossShowsNoLagOfAnotherNode() {
+    assertNoVariedViolation(4_306_445);
+  }
+
+  @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
       assertThat(recordTrace(seed)).as("seed %d", seed).isEqualTo(recordTrace(seed));

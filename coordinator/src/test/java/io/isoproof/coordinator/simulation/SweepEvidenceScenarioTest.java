@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing but a node's own later read clears what the sweep has seen there. */
 class SweepEvidenceScenarioTest extends SweepScenario {
@@ -112,6 +113,29 @@ class SweepEvidenceScenarioTest extends SweepScenario {
 
     assertStatuses(result, Status.PASSED, Status.PASSED, Status.LAGGING);
     assertThat(result.nodes().getLast().detail()).endsWith("and then cannot be read by design");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a failed node times out at its first unanswered read",
+      withExceptions = AssertionError.class)
+  void rebootOfNodesThatHaveAllFailedDoesNotEndTheSweep() {
+    startRun(DatabaseDefect.HIDES_LAST_APPENDS);
+    run.pageKeyCount = 3;
+    run.scheduleInPhase(
+        RunPhase.SWEEPING,
+        0,
+        () ->
+            runWhen(
+                () ->
+                    run.readLog().listSweeps().getLast().nodes().stream()
+                        .anyMatch(node -> node.status() == Status.FAILED),
+                () ->
+                    List.of("n1", "n2", "n3")
+                        .forEach(node -> failNodeMachine(node, FailureKind.CRASH, 2_000))));
+
+    assertStatuses(awaitOutcome(Kind.UNHEALTHY), Status.FAILED, Status.FAILED, Status.FAILED);
+    assertThat(injector.failures).hasSize(3);
   }
 
   @Test

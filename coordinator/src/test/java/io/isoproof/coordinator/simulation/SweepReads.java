@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,6 +30,9 @@ final class SweepReads {
   private Set<Long> keysReadBeforeListing;
 
   private final List<Map<Long, List<Long>>> lastListsByNode;
+
+  /** The last lists at the cluster's latest result, if that is a confirmed loss, or else null. */
+  private List<Map<Long, List<Long>>> listsAtLossByNode;
 
   /** The nodes on which a read has failed because of its key. */
   final Set<Integer> nodesWithUnreadableKey = new HashSet<>();
@@ -81,6 +85,11 @@ final class SweepReads {
     }
   }
 
+  /** A replaced worker process can still get a task after the result, which cannot reflect it. */
+  void recordResult(boolean isConfirmedLoss) {
+    listsAtLossByNode = isConfirmedLoss ? lastListsByNode.stream().map(Map::copyOf).toList() : null;
+  }
+
   /** A reread of a key that the checker lists does not replace the key's first read. */
   Set<Long> listUnreadKeys() {
     markListing();
@@ -126,7 +135,7 @@ final class SweepReads {
   }
 
   private boolean isRead(long key, long value) {
-    return lastListsByNode.stream()
+    return Objects.requireNonNullElse(listsAtLossByNode, lastListsByNode).stream()
         .anyMatch(lists -> lists.getOrDefault(key, List.of()).contains(value));
   }
 }
