@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutputTail {
   private static final int TAIL_LENGTH = 4_000;
+  private static final int MAX_READ_BYTES = 1 << 20;
   private static final String PLACEHOLDER = "[redacted, because the secrets were unknown]";
 
   private final Path logFile;
@@ -80,10 +81,19 @@ final class OutputTail {
   }
 
   private String readUnredactedText() {
+    return readLastLines(logFile, launchOffset);
+  }
+
+  /**
+   * Returns the end of {@code logFile} after {@code launchOffset}. It starts with a whole line if
+   * that has less than about {@link #MAX_READ_BYTES}, because a part of a secret is not redacted.
+   */
+  static String readLastLines(Path logFile, long launchOffset) {
     try (InputStream log = Files.newInputStream(logFile)) {
       long size = Files.size(logFile);
-      log.skipNBytes(Math.max(launchOffset <= size ? launchOffset : 0, size - 2 * TAIL_LENGTH));
-      return new String(log.readAllBytes(), UTF_8);
+      log.skipNBytes(Math.max(launchOffset <= size ? launchOffset : 0, size - MAX_READ_BYTES));
+      String text = new String(log.readAllBytes(), UTF_8);
+      return text.substring(text.lastIndexOf('\n', text.length() - 2 * TAIL_LENGTH) + 1);
     } catch (IOException _) {
       return "";
     }
