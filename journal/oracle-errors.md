@@ -20,6 +20,8 @@ These seeds have a `ScheduleVariation`, and the oracle was wrong in each.
 | 4300193, 4301791 | A server exits at the end of a recovery of over 30 s and recovers again: exit 3 | The target was not ready within `timeouts.recovery` | A stuck fault, if its target exited in a restart and was not ready for about that long |
 | 4301139 | A successor without a route to a target skips a fault 5 s after its takeover | The earlier fault is in step 6 until an agent finds the target ready | After a takeover, the same time for agents' checks as after a recovery |
 | 4306445 | A replaced worker process reads one node 35 s after a confirmed loss, and gets appends that were published since | The nodes agreed when the loss ended the sweep | Only lists from before that result show that a node lags |
+| 4377605 | A fault crashes the only coordinator, and the restarted one hangs before its takeover, so later faults are missed | No coordinator ran when they were due | A standby's failure delays a fault if no other coordinator ran during it, in the 5 s before that fault |
+| 4427295 | A successor heals a crash 3 s late, and a later fault waits 1.8 s for the recovery instead of being skipped | A fault waits for as long as the coordinator has delayed a recovery | That wait after a takeover too, not only after a late start. Every node must still serve before the effect |
 
 Wrong guess: the partition of the coordinator seemed to cause the `unknown` of seed 216891. The outcome was decided before it.
 

@@ -43,6 +43,12 @@ public interface FaultEffects {
    */
   Optional<String> pollRecovery(String node, long sinceMillis);
 
+  /**
+   * Returns since when, on {@link #getClockMillis}, {@code node} has been recovering from an
+   * interruption such as a reboot. Empty in any other state.
+   */
+  OptionalLong findRestartMillis(String node);
+
   /** Returns whether a successor is still waiting for the workload's time. */
   boolean isClockPending();
 

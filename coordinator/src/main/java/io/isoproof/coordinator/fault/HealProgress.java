@@ -161,8 +161,14 @@ final class HealProgress {
                 () -> overdueNodes.remove(node));
       }
     }
-    if (recoveryMillis >= timeouts.recovery().toMillis()) {
-      overdueNodes.addAll(problemByUnreadyNode.keySet());
+    long timeoutMillis = timeouts.recovery().toMillis();
+    if (recoveryMillis >= timeoutMillis) {
+      // A reboot discards the progress of a recovery, so the node's timeout begins again.
+      long maxRestartMillis = effects.getClockMillis() - timeoutMillis;
+      problemByUnreadyNode.keySet().stream()
+          .filter(
+              node -> effects.findRestartMillis(node).orElse(Long.MIN_VALUE) <= maxRestartMillis)
+          .forEach(overdueNodes::add);
     }
   }
 

@@ -176,6 +176,11 @@ final class FleetFaultEffects implements FaultEffects {
   }
 
   @Override
+  public OptionalLong findRestartMillis(String node) {
+    return nodes.findRestartMillis(node);
+  }
+
+  @Override
   public boolean isAgentResponsive(String agent) {
     return context.fleet().isAgentResponsive(agent);
   }

@@ -44,6 +44,11 @@ interface NodelessFaultEffects extends FaultEffects {
   }
 
   @Override
+  default OptionalLong findRestartMillis(String node) {
+    return OptionalLong.empty();
+  }
+
+  @Override
   default boolean isNodeExempt(String node, int clusterIndex) {
     return false;
   }

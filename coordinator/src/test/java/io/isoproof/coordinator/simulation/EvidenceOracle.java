@@ -423,6 +423,13 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             && failure.kind() == FailureKind.PARTITION
             && run.recorders.hasEpochStarted(
                 failure.startMillis(), computeLatestStartMillis(fault)))
+        // A coordinator that a fault has restarted is a standby until it has taken over.
+        || (failure.victim() == Victim.STANDBY
+            && !truth.observer.coordinated.containsAll(
+                Math.max(
+                    failure.startMillis(),
+                    toVirtualMillis(fault.startMillis()) - RunTruth.DETECTION_MILLIS),
+                Math.min(truth.getEndMillis(failure), computeLatestStartMillis(fault))))
         || failure.kind() == FailureKind.FULL_DISK
         || truth.coincidesWithRecorderFault(failure)
         || (truth.hitsRecorder(failure)
@@ -495,7 +502,10 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
         .allMatch(node -> truth.getSamples(node).serving().containsAny(fromMillis, toMillis));
   }
 
-  /** If the cluster's previous fault was late, fault {@code id} waits for the delayed recovery. */
+  /**
+   * If the cluster's previous fault was late, or a successor had to heal it, fault {@code id} waits
+   * for the delayed recovery.
+   */
   private boolean followsLateFault(int id, SimulatedDatabase database) {
     for (int earlierId = id - 1; earlierId > 0; earlierId--) {
       ScheduledFault earlier = truth.schedule.get(earlierId - 1);
@@ -503,10 +513,12 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
       if (effectMillis != null
           && earlier.specification().role() == TargetRole.DATABASE
           && earlier.specification().computeClusterIndex() == database.clusterIndex) {
-        return effectMillis
-                - toVirtualMillis(earlier.startMillis())
-                - run.getClockPauseMillis(effectMillis)
-            > FaultLog.MAX_TOLERATED_LATENESS_MILLIS;
+        long dueMillis = toVirtualMillis(truth.schedule.get(id - 1).startMillis());
+        return run.recorders.hasEpochStarted(effectMillis, dueMillis)
+            || effectMillis
+                    - toVirtualMillis(earlier.startMillis())
+                    - run.getClockPauseMillis(effectMillis)
+                > FaultLog.MAX_TOLERATED_LATENESS_MILLIS;
       }
     }
     return false;

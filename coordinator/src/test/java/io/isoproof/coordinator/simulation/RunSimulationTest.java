@@ -340,7 +340,7 @@ class RunSimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {3_512_751, 3_612_680})
+  @ValueSource(longs = {3_512_751, 3_612_680, 4_427_295})
   void faultAwaitsTheRecoveryFromALateFault(long seed) {
     assertNoVariedViolation(seed);
   }
@@ -391,6 +391,11 @@ class RunSimulationTest {
   @Test
   void readAfterAConfirmedLossShowsNoLagOfAnotherNode() {
     assertNoVariedViolation(4_306_445);
+  }
+
+  @Test
+  void faultAwaitsARestartedCoordinatorThatHangsBeforeItsTakeover() {
+    assertNoVariedViolation(4_377_605);
   }
 
   @Test

@@ -1,0 +1,47 @@
+package io.isoproof.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome.Kind;
+import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ScheduleOptions;
+import io.isoproof.run.schedule.ScheduledFault;
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The machine of a fault's target reboots 40 s into its {@code timeouts.recovery} of 60 s. */
+class RebootInRecoveryScenarioTest extends SweepScenario {
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, 50000, VALID",
+    "NONE, 150000, STUCK_FAULT",
+    "HANGS_AFTER_RESTART, 0, STUCK_FAULT"
+  })
+  void rebootRestartsTheRecoveryTimeout(
+      DatabaseDefect defect, int recoveryMillis, Kind expectedKind) {
+    FaultSpecification crash =
+        new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.NAMED)
+            .withTargets(TargetSelector.NAMED, List.of("n3"));
+    startRun(
+        new ScheduleOptions(
+            List.of(),
+            Duration.ZERO,
+            Duration.ZERO,
+            List.of(new ScheduledFault(5_000, 2_000, crash))),
+        defect);
+    run.database.recoveryMillis = recoveryMillis;
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 47_000, () -> failNodeMachine("n3", FailureKind.CRASH, 1_000));
+
+    awaitOutcome(expectedKind);
+
+    assertThat(injector.failures).hasSize(1);
+  }
+}
