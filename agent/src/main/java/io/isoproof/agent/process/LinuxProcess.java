@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -168,8 +169,14 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
       stopCommand = command.stopCommand();
       incarnationStore.accept(createServiceIncarnation(tree, plan));
     } catch (IOException e) {
+      ProcessTree startProcess = runningStart;
+      boolean isServerMissing =
+          startProcess != null
+              && !startAborted
+              && serverLocator != null
+              && !serverLocator.mayHaveServer(startProcess);
       cleanUpFailedStart(command, plan);
-      throw e;
+      throw isServerMissing ? new ServerMissingException(e) : e;
     } finally {
       runningStart = null;
       Files.deleteIfExists(resolveStartFile());
@@ -296,6 +303,11 @@ final class LinuxProcess implements ProcessControl, NodeProcess {
             .linkTargets()
             .isEmpty()
         && isAlive();
+  }
+
+  @Override
+  public Supplier<ListenerState> watchListener() {
+    return new ListenerWatcher(getTree(), planner.findNode(name).orElseThrow().port())::pollState;
   }
 
   @Override

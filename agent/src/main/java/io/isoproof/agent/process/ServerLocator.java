@@ -61,6 +61,14 @@ final class ServerLocator {
     }
   }
 
+  /**
+   * A service manager's child is outside {@code startProcess}, in the agent's network namespace.
+   */
+  boolean mayHaveServer(ProcessTree startProcess) {
+    return !findServers(startProcess).isEmpty()
+        || !findPortSockets(ProcessHandle.current().pid()).linkTargets().isEmpty();
+  }
+
   private ListeningSockets findPortSockets(long namespacePid) {
     return ListeningSockets.findTcpSockets(namespacePid, candidate -> candidate == port);
   }

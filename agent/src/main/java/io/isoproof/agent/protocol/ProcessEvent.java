@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param exitCode 128 plus the number for a signal; null unless it is an exit with a known code
  * @param output the end of an exited process's output, from which a plugin tells the cause
  * @param portClosedMillis for {@link Kind#START_FAILED}, the time on the clock of {@code id} until
- *     which the incarnation is known not to have listened on the node's port
+ *     which the incarnation is known not to have listened on the node's port. For a replaced
+ *     server, {@code id} minus the time for which it listened
  * @param previousExitMillis for {@link Kind#START_FAILED}, the time on the clock of {@code id} from
  *     which no earlier incarnation has run
  */
@@ -40,7 +41,10 @@ public record ProcessEvent(
     STOPPED,
     /** The main process exited without a request. A node's was ready. */
     EXITED,
-    /** The main process of a node exited without a request, before it was ready. */
+    /**
+     * The main process of a node exited without a request, before it was ready. Or a restarted
+     * node's wrapper replaced its server before that, or a heal's start command left no server.
+     */
     START_FAILED,
     /** The ready server of a node exited, and the wrapper around it did not. */
     SERVER_EXITED,

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
 
 /**
  * The side effects on one named process. Each applies to its latest incarnation, with all of its
@@ -26,6 +27,23 @@ public interface ProcessControl {
   record StopResult(boolean timedOut, OptionalInt abnormalExitCode, boolean unobserved) {
     public StopResult(boolean timedOut, OptionalInt abnormalExitCode) {
       this(timedOut, abnormalExitCode, false);
+    }
+  }
+
+  /** What listens on a node's port, compared with the previous poll that found a listener. */
+  enum ListenerState {
+    ABSENT,
+    LISTENING,
+    /** The earlier server has exited, and another one listens. */
+    REPLACED
+  }
+
+  /** The start of a service has failed, and has left no server. */
+  final class ServerMissingException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public ServerMissingException(IOException cause) {
+      super(cause.getMessage(), cause);
     }
   }
 
@@ -65,6 +83,11 @@ public interface ProcessControl {
   /** Returns whether the node runs, and nothing listens on its port. */
   default boolean isPortClosed() {
     return isAlive();
+  }
+
+  /** Returns a function that polls the port of the node's latest incarnation. */
+  default Supplier<ListenerState> watchListener() {
+    return () -> ListenerState.ABSENT;
   }
 
   /** Returns whether the node's directory is still the one of the last {@link #markReady}. */

@@ -6,7 +6,9 @@ import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessEvent.Kind;
 import io.isoproof.agent.protocol.ProcessStatus.State;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.service.ProcessControl.ServerMissingException;
 import io.isoproof.agent.service.ProcessControl.StopResult;
+import io.isoproof.agent.service.ReplacementObserver.Replacement;
 import io.isoproof.history.Texts;
 import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
@@ -24,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * Thread-safe: transitions are synchronized, and reading the state never waits for one.
  */
 final class SupervisedProcess {
+  /** The {@code id} and {@code portClosedMillis} of a {@link ProcessEvent}. */
+  private record EventTime(long millis, long portClosedMillis) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SupervisedProcess.class);
   private static final Duration STARTUP_OBSERVATION = Duration.ofMillis(200);
   private static final Duration ORPHAN_TIMEOUT = Duration.ofSeconds(5);
@@ -36,6 +41,9 @@ final class SupervisedProcess {
   private volatile @Nullable ProcessRecord current;
   private volatile long lastLaunchMillis;
   private volatile PortObserver portObserver;
+
+  /** Is active from a node's restart until its readiness. */
+  private volatile ReplacementObserver replacementObserver = ReplacementObserver.createInactive();
 
   /** Whether the last write of the record failed. */
   private volatile boolean storedRecordIsStale;
@@ -157,6 +165,9 @@ final class SupervisedProcess {
         current == null,
         () -> {
           portObserver = new PortObserver(clockMillis, control::isPortClosed);
+          if (launched.request() instanceof StartNode node && node.hasData()) {
+            replacementObserver = new ReplacementObserver(clockMillis, control.watchListener());
+          }
           updateRecord(launched.withReadiness(false));
         });
   }
@@ -170,6 +181,7 @@ final class SupervisedProcess {
         && !process.ready()
         && !startInterrupted) {
       portObserver.pollPort();
+      replacementObserver.pollIfDue();
     }
   }
 
@@ -179,10 +191,12 @@ final class SupervisedProcess {
 
   /** Journals that the node's incarnation {@code pid} is ready, unless that has ended. */
   synchronized void markReady(long pid) throws IOException {
+    replacementObserver.pollListener();
     detectExit();
     ProcessRecord process = getRecord();
     if (process.state() == State.RUNNING && control.describeProcess(process).pid() == pid) {
       control.markReady();
+      replacementObserver = ReplacementObserver.createInactive();
       ProcessRecord ready =
           process.withReadiness(true).withRequest(new StartNode(process.request().name(), true));
       updateRecord(addEvent(ready, Kind.READY, "is ready"));
@@ -195,7 +209,11 @@ final class SupervisedProcess {
   }
 
   private ProcessRecord addEvent(ProcessRecord process, Kind kind, String description) {
-    return addEvent(process, kind, description, null, "");
+    return addEvent(process, kind, description, null, "", readEventTime());
+  }
+
+  private EventTime readEventTime() {
+    return new EventTime(clockMillis.getAsLong(), portObserver.getClosedMillis());
   }
 
   private ProcessRecord addEvent(
@@ -203,11 +221,12 @@ final class SupervisedProcess {
       Kind kind,
       String description,
       @Nullable Integer exitCode,
-      String output) {
+      String output,
+      EventTime time) {
     if (kind != Kind.EXITED && !process.describesNode()) {
       return process;
     }
-    lastEventId = Math.max(lastEventId + 1, clockMillis.getAsLong());
+    lastEventId = Math.max(lastEventId + 1, time.millis());
     return process.withEvent(
         new ProcessEvent(
             lastEventId,
@@ -216,7 +235,7 @@ final class SupervisedProcess {
             description,
             exitCode,
             output,
-            kind == Kind.START_FAILED ? portObserver.getClosedMillis() : null,
+            kind == Kind.START_FAILED ? time.portClosedMillis() : null,
             kind == Kind.START_FAILED ? previousExitMillis : null));
   }
 
@@ -342,6 +361,7 @@ final class SupervisedProcess {
     }
     return hasExited(getRecord())
         || hasServerExited(getRecord())
+        || hasReplacedServer()
         || isOverdueOrphan()
         || isRestartedByAgent(getRecord());
   }
@@ -363,6 +383,21 @@ final class SupervisedProcess {
     return process.state() == State.RUNNING && process.ready() && control.pollServerExit();
   }
 
+  private boolean hasReplacedServer() {
+    return getRecord().expectsProcess() && replacementObserver.hasReplacement();
+  }
+
+  /** The event predates the later server's socket, so that no commit of that server counts. */
+  private void recordReplacement(Replacement replacement) {
+    long timeMillis = replacement.timeMillis();
+    recordExit(
+        getRecord(),
+        Kind.START_FAILED,
+        OptionalInt.empty(),
+        new EventTime(timeMillis, timeMillis - replacement.listeningMillis()));
+    previousExitMillis = timeMillis;
+  }
+
   private static boolean isRestartedByAgent(ProcessRecord process) {
     return process.state() == State.EXITED && process.request().role() == Role.RECORDER;
   }
@@ -381,6 +416,9 @@ final class SupervisedProcess {
 
   private void detectExit() throws IOException {
     completeInterruptedStart();
+    if (hasReplacedServer()) {
+      replacementObserver.takeReplacement().ifPresent(this::recordReplacement);
+    }
     ProcessRecord process = getRecord();
     if (!hasExited(process)) {
       // The wrapper is left running, because it may start the server again.
@@ -405,6 +443,11 @@ final class SupervisedProcess {
 
   /** Returns the exit's description. */
   private String recordExit(ProcessRecord process, Kind kind, OptionalInt exitCode) {
+    return recordExit(process, kind, exitCode, readEventTime());
+  }
+
+  private String recordExit(
+      ProcessRecord process, Kind kind, OptionalInt exitCode, EventTime time) {
     Integer code = exitCode.isPresent() ? exitCode.getAsInt() : null;
     String output = control.readLastOutput();
     String summary = code == null ? "exited" : "exited with code " + code;
@@ -418,7 +461,7 @@ final class SupervisedProcess {
                         Texts.takeSuffix(output, ProcessEvent.QUOTED_OUTPUT_LENGTH)));
     // A restarted agent may not have the secrets that are in the output.
     LOGGER.warn("{} {}", process.request().name(), summary);
-    updateRecord(addEvent(process, kind, description, code, output));
+    updateRecord(addEvent(process, kind, description, code, output, time));
     return description;
   }
 
@@ -530,7 +573,15 @@ final class SupervisedProcess {
       updateRecord(process.withState(State.EXITED));
       return "ready to be replaced";
     }
-    launchProcess(process);
+    try {
+      launchProcess(process);
+    } catch (ServerMissingException e) {
+      // The port was not polled during the start command.
+      long nowMillis = clockMillis.getAsLong();
+      recordExit(
+          process, Kind.START_FAILED, OptionalInt.empty(), new EventTime(nowMillis, nowMillis));
+      throw e;
+    }
     if (control.awaitExit(STARTUP_OBSERVATION)) {
       throw new IOException(
           "it was restarted but "

@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +126,55 @@ class NodeJournalTest {
       assertThat(agent.getProcess("n1").events())
           .extracting(ProcessEvent::kind)
           .containsExactly(Kind.READY);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void restartedServerThatItsWrapperReplacesIsAFailedStart(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent =
+        startWithWrapper(environment, directory, "while :; do SERVER; done")) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      agent.markReady("n1");
+      agent.applyFault(1, new Fault.Crash(N1));
+      agent.healFault(1);
+      agent.awaitNode("n1");
+      Thread.sleep(Duration.ofSeconds(2)); // That server outlasts many supervision rounds.
+      killProcess(findServer(agent).pid());
+      agent.awaitNode("n1");
+      agent.markReady("n1");
+
+      assertThat(agent.getProcess("n1").events())
+          .extracting(ProcessEvent::kind)
+          .containsExactly(Kind.READY, Kind.HELD, Kind.START_FAILED, Kind.READY);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void failedStartCommandIsAFailedStartOnlyIfItsServerHasExited(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = new AgentFixture(environment, directory, Map.of())) {
+      agent.startRun(RUN_ID, 1, Map.of("style", "service"));
+      agent.markReady("n1");
+      agent.applyFault(1, new Fault.Crash(N1));
+      Files.createFile(agent.resolveRunFile("fail"));
+      for (boolean killsServer : List.of(false, true)) {
+        Path holdFile = Files.createFile(agent.resolveRunFile("hold"));
+        var heal = new FutureTask<>(() -> agent.call(new AgentRequest.HealFault(1)));
+        Thread.ofPlatform().daemon().start(heal);
+        agent.awaitNode("n1");
+        if (killsServer) {
+          killProcess(findServer(agent).pid());
+        }
+        Files.delete(holdFile);
+        heal.get();
+
+        assertThat(agent.listExits("n1"))
+            .extracting(ProcessEvent::kind)
+            .isEqualTo(killsServer ? List.of(Kind.START_FAILED) : List.of());
+      }
     }
   }
 
