@@ -589,7 +589,7 @@ public final class ClusterSweep {
   }
 
   private void continueListing() {
-    if (listing.requestNextPage()) {
+    if (listing.requestNextPage(listActiveNodes().stream().allMatch(SweptNode::canPass))) {
       enterState(State.LIST);
     } else if (needsFinalProbe && hasAwaitedNode()) {
       enterState(State.FINAL_PROBE);

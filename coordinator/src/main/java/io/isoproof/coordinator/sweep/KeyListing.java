@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Pages through the keys of one cluster that the checker finds incomplete. Owned by the event loop.
  */
 final class KeyListing {
-  /** A reread can reveal a commit whose other appends are missing, so the keys are listed again. */
+  /** Limits the listings of a sweep that cannot pass, whose pages may never stop changing. */
   private static final int MAX_LISTING_COUNT = 3;
 
   private final SweepPlan plan;
@@ -47,12 +47,17 @@ final class KeyListing {
     requestFirstPage();
   }
 
-  /** Starts another listing if that is needed after the last page. False if no page is left. */
-  boolean requestNextPage() {
+  /**
+   * Returns false if no page is left. A reread can reveal a commit whose other appends are missing,
+   * so a listing with a new page is followed by another.
+   *
+   * @param canPass whether each node that is read has served every append that was listed so far
+   */
+  boolean requestNextPage(boolean canPass) {
     if (nextKey != null) {
       return true;
     }
-    boolean repeats = hasNewPage && listingCount < MAX_LISTING_COUNT;
+    boolean repeats = hasNewPage && (canPass || listingCount < MAX_LISTING_COUNT);
     if (repeats) {
       requestFirstPage();
     }

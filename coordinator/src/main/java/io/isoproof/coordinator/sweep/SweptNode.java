@@ -94,6 +94,11 @@ final class SweptNode {
     return active && !timedOut;
   }
 
+  /** Returns whether it has not timed out, failed or been left with a lag. */
+  boolean canPass() {
+    return !timedOut && !hasNegativeStatus();
+  }
+
   boolean hasUnansweredRead() {
     return !unansweredHosts.isEmpty();
   }

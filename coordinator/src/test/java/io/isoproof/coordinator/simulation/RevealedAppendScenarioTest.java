@@ -1,11 +1,14 @@
 package io.isoproof.coordinator.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
 import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,5 +66,40 @@ class RevealedAppendScenarioTest extends SweepScenario {
         () -> recordOperations(Outcome.OK, List.of(getWorker().generateAppendTo(1))));
 
     assertStatuses(awaitOutcome(Kind.INVALID), Status.PASSED, Status.PASSED, Status.NOT_CHECKED);
+  }
+
+  /**
+   * Key 0 lags on n3 until it is listed. After each listing, an indeterminate transaction commits
+   * that appends to the listed key and to the next. The third loses its second append.
+   */
+  @Test
+  void appendThatTheThirdRereadRevealsAsMissingIsALostWrite() {
+    startRun(DatabaseDefect.NONE);
+    List<List<MicroOperation>> lateCommits = new ArrayList<>();
+    run.database.emptiedKeyCount = 1;
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        29_000,
+        () -> {
+          executeAppend(Outcome.OK);
+          for (int key = 0; key < 3; key++) {
+            List<MicroOperation> operations =
+                List.of(getWorker().generateAppendTo(key), getWorker().generateAppendTo(key + 1));
+            recordOperations(Outcome.INDETERMINATE, operations);
+            lateCommits.add(key < 2 ? operations : operations.subList(0, 1));
+          }
+        });
+    run.database.failsRead =
+        (_, _) -> {
+          int listingCount = run.history.clustersByQueryId.size();
+          if (!lateCommits.isEmpty() && listingCount > 3 - lateCommits.size()) {
+            run.database.emptiedKeyCount = 0;
+            run.database.executeTransaction(
+                getWorker(), lateCommits.removeFirst(), /* isWorkload= */ true);
+          }
+          return false;
+        };
+
+    assertThat(awaitOutcome(Kind.INVALID).lostKey()).isEqualTo(3);
   }
 }
