@@ -10,14 +10,17 @@
 
 The first fix inferred a silent failover from commits in the 2 s around the open port. A second tester showed on Redis that this errs both ways. At 0.5 transactions per second the windows were empty by chance, and a start that never listened failed `node-exits`. A transaction that waited for a connection fell into a window, and hid a real exit. The windows are gone.
 
-**Test.** `RestartExitScenarioTest`, `WorkerProcessTest.statusHasNoCommitsOfANodeThatTheClientDidNotSet`, and `RestartExit` in the random schedules. `exitAfterACommitFailsIfTheWorkerCrashesAtOnce` is expected to fail.
+That evidence was lost if the worker process crashed before its next status, or the coordinator after it. So a process reports a node's first commit after a gap of 1 s at once, and repeats it in later statuses.
 
-**Cost.** After a failed restart, the next one comes up to about 1 s later, and up to 5 s if a worker process is silent. A correct server that listens early and exits in a `clients` partition gives exit code 2, unless its plugin declares the exit normal.
+**Test.** `RestartExitScenarioTest`, `NodeCommitTimesTest`, `WorkerProcessTest.statusHasNoCommitsOfANodeThatTheClientDidNotSet`, and `RestartExit` in the random schedules. Without the review, all 11 scenarios that expect exit code 4 or 2 fail.
 
-**What remains.** These exits still pass as failed starts:
+**Cost.** After a failed restart, the next one comes up to about 1 s later, and up to 5 s if a worker process is silent. A correct server that listens early and exits in a `clients` partition gives exit code 2, unless its plugin declares the exit normal. A worker process prints up to one more status a second for each node on which it commits less than once a second.
 
-- The cluster has several nodes, and the client does not call `setNode`. Nothing tells its commits from those of a driver that fails over (`exitAfterACommitFailsIfTheClientDoesNotSetTheNode`, expected to fail).
-- The server dies in its first transaction, before any commit or readiness check. Nothing tells that from an exit during recovery.
-- The commit's worker process fails before it reports the commit, or the coordinator fails after that report and before it has logged the exit.
-- The server commits and dies within 200 ms of its launch by a heal. The repeated heal starts it again at once, and either incarnation may have served the commit.
-- Every commit started within 250 ms of the previous incarnation's exit, or before it.
+**What remains.** A correct server may listen, and exit in its recovery (`exitInRecoveryPasses`). In these cases the harness has the same evidence as in that run, so failing them would fail that server too. Each test is expected to fail.
+
+| The exit passes if | Because | Test |
+|---|---|---|
+| The cluster has several nodes, and the client does not call `setNode` | A driver that fails over silently has the same commits | `exitAfterACommitFailsIfTheClientDoesNotSetTheNode` |
+| The server dies in its first transaction | It has answered no commit and no check | `exitInTheFirstTransactionFails` |
+| No report of the commit survives: the worker's machine fails first, its process within milliseconds, or both its process and the coordinator | Only the client saw the reply. The history may have it, but without a time on the node's clock | `exitAfterACommitFailsIfTheWorkersMachineFailsAtOnce` |
+| Every reported commit started before the previous incarnation's exit or within 250 ms of it, or ended within 250 ms of the next launch, as when a heal is repeated at once | Either incarnation may have served it | `exitAfterACommitThatStartedBeforeTheCrashFails` |

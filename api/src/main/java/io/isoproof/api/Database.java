@@ -5,11 +5,18 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * One process's handle on the cluster. Thread-safe. Workers call {@link #openClient} and {@link
- * #openPinnedClient}. The coordinator calls the other methods, and an agent does so in its place
- * for nodes that only it can reach.
+ * One process's handle on the cluster. Thread-safe. Workers call {@link #loadDriver}, {@link
+ * #openClient} and {@link #openPinnedClient}. The coordinator calls the other methods, and an agent
+ * does so in its place for nodes that only it can reach.
  */
 public interface Database extends AutoCloseable {
+  /**
+   * Does the slow part of opening {@code clientCount} clients that needs no node, so that {@code
+   * max-outage} does not count it. Must not connect. A worker process calls it once, at its start,
+   * and may open clients before it returns, or after it has thrown.
+   */
+  default void loadDriver(int clientCount) throws Exception {}
+
   /**
    * Opens a client for one worker. A failure is retried, and no transaction is recorded for it.
    *

@@ -161,7 +161,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               0,
               false,
               0,
-              List.of());
+              List.of(),
+              0L);
       sendRequest(
           connection,
           new CoordinatorRequest.Report(

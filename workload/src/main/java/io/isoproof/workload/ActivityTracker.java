@@ -99,7 +99,7 @@ public final class ActivityTracker {
     if (status.countTransactions() > lastTransactionCount) {
       return Optional.of(Level.TRANSACTIONS_ENDED);
     }
-    return status.recordingStalled() ? Optional.empty() : Optional.of(Level.RUNNING);
+    return status.isRecording() ? Optional.of(Level.RUNNING) : Optional.empty();
   }
 
   private void addPeriod(long endMillis, Level level, boolean lacksReads) {

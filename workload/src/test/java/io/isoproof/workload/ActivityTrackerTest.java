@@ -38,8 +38,9 @@ class ActivityTrackerTest {
             second * 1000L,
             0,
             true,
-            0,
-            List.of());
+            1,
+            List.of(),
+            0L);
     tracker
         .addStatus(status, okCount - appendOkCount)
         .ifPresent(activity -> records.add(WorkerActivity.decodeJson(activity.encodeJson())));

@@ -20,11 +20,16 @@ public final class NodeCommitTracker {
   /** No incarnation started between the event {@code eventId} and {@code untilMillis}. */
   record Downtime(long eventId, long untilMillis, boolean isOngoing) {}
 
+  private record Source(int streamId, String node) {}
+
   private static final long RETENTION_MILLIS = 120_000;
 
   private final Map<String, NavigableMap<Long, Long>> commitsByNode = new HashMap<>();
   private final Map<String, Downtime> downtimesByNode = new HashMap<>();
   private final Map<Integer, Long> statusMillisByStream = new HashMap<>();
+
+  /** The start of the last known commit, on the clock of the worker's machine. */
+  private final Map<Source, Long> startMillisBySource = new HashMap<>();
 
   /** Must get every report: after a takeover, the first ones have the undelivered statuses. */
   public void processReport(AgentSession agent, CoordinatorRequest.Report report, long nowMillis) {
@@ -56,6 +61,12 @@ public final class NodeCommitTracker {
   private void addStatus(WorkerStatus status, long offsetMillis) {
     statusMillisByStream.merge(status.streamId(), status.clockMillis() + offsetMillis, Math::max);
     for (NodeCommits commits : status.nodeCommits()) {
+      Source source = new Source(status.streamId(), commits.node());
+      // A delayed repetition would date a commit later than it was.
+      if (commits.lastStartMillis() <= startMillisBySource.getOrDefault(source, Long.MIN_VALUE)) {
+        continue;
+      }
+      startMillisBySource.put(source, commits.lastStartMillis());
       NavigableMap<Long, Long> endByStart = getEndMillisByStart(commits.node());
       endByStart.merge(
           commits.lastStartMillis() + offsetMillis,

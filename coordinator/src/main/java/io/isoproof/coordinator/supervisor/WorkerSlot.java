@@ -52,6 +52,7 @@ public final class WorkerSlot {
   private @Nullable WorkerStatus status;
   private @Nullable WorkerRequest lastRequest;
   private long statusMillis;
+  private long firstStatusMillis;
   private long statusDeadlineMillis = Long.MAX_VALUE;
 
   /** Whether this coordinator has started the incarnation, and has no status of it yet. */
@@ -241,6 +242,7 @@ public final class WorkerSlot {
   void updateStatus(WorkerStatus newStatus, long backlogEndMillis) {
     if (status == null) {
       firstBacklogEndMillis = backlogEndMillis;
+      firstStatusMillis = context.getClockMillis();
     }
     statusMillis = context.getClockMillis();
     silenceStartMillis = statusMillis;
@@ -371,6 +373,13 @@ public final class WorkerSlot {
     scheduleMillis = context.getClockMillis();
   }
 
+  /** Returns whether the process is loading its driver, for less than {@code timeoutMillis}. */
+  boolean isLoadingDriver(long timeoutMillis) {
+    return status != null
+        && status.driverLoadMillis() == null
+        && statusMillis - firstStatusMillis < timeoutMillis;
+  }
+
   /**
    * Starts the workload, including the transactions that earlier incarnations did not run. Does
    * nothing while every status may have been delayed, because the process would keep an origin that
@@ -444,10 +453,11 @@ public final class WorkerSlot {
     return nowMillis >= statusDeadlineMillis;
   }
 
-  boolean isPaused() {
+  /** Returns whether the assigned agent reports {@code state}. */
+  boolean hasState(ProcessStatus.State state) {
     return findReadyAgent()
         .flatMap(agent -> agent.findProcess(name))
-        .filter(process -> process.state() == ProcessStatus.State.PAUSED)
+        .filter(process -> process.state() == state)
         .isPresent();
   }
 

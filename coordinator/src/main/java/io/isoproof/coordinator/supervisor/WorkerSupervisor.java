@@ -3,6 +3,7 @@ package io.isoproof.coordinator.supervisor;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.placement.PlacementPlanner;
@@ -53,6 +54,13 @@ public final class WorkerSupervisor {
   private long workloadStartMillis;
   private long invocationTotal;
 
+  /**
+   * Twice the shortest time in which a process has loaded its driver. A driver that takes longer
+   * may be waiting for the database, so its process starts the workload, and max-outage counts the
+   * rest.
+   */
+  private long driverTimeoutMillis;
+
   /** When the workload began on this coordinator's clock, by the least delayed status. */
   private long reportedStartMillis = Long.MAX_VALUE;
 
@@ -68,6 +76,7 @@ public final class WorkerSupervisor {
     this.metrics = metrics;
     agents = new WorkerAgents(context);
     backlogs = new ReportBacklogs(context);
+    driverTimeoutMillis = context.getTimeouts().startup().toMillis();
     mode = context.log().canWorkersRecord() ? Mode.WAITING : Mode.CLOSED;
     for (String name : context.getConfiguration().listProcessNames(TargetRole.WORKER)) {
       processes.add(new WorkerSlot(context, processes.size(), name));
@@ -179,7 +188,13 @@ public final class WorkerSupervisor {
     processes.forEach(WorkerSlot::resetLag);
     processes.stream()
         .filter(process -> process.isIdle() && isClusterStarted(process))
-        .forEach(process -> process.sendStart(workloadStartMillis));
+        .forEach(this::sendStart);
+  }
+
+  private void sendStart(WorkerSlot process) {
+    if (!process.isLoadingDriver(driverTimeoutMillis)) {
+      process.sendStart(workloadStartMillis);
+    }
   }
 
   public void stopWorkload() {
@@ -311,7 +326,10 @@ public final class WorkerSupervisor {
       streamClusters()
           .filter(cluster -> cluster.stream().noneMatch(WorkerSlot::isResponsive))
           .flatMap(List::stream)
-          .filter(process -> process.isPaused() && hasStuckFault.test(process.getName()))
+          .filter(
+              process ->
+                  process.hasState(ProcessStatus.State.PAUSED)
+                      && hasStuckFault.test(process.getName()))
           .forEach(this::replaceProcess);
     }
   }
@@ -385,6 +403,9 @@ public final class WorkerSupervisor {
         reportedStartMillis =
             Math.min(reportedStartMillis, context.getClockMillis() - status.workloadMillis());
       }
+      if (status.driverLoadMillis() != null) {
+        driverTimeoutMillis = Math.min(driverTimeoutMillis, 2 * status.driverLoadMillis());
+      }
       metrics.addStatus(status, context.getClockMillis());
       WorkerSlot process = processesByStream.get(status.streamId());
       if (process == null || !agent.isReady()) {
@@ -399,9 +420,11 @@ public final class WorkerSupervisor {
         enforceMode(process, status.phase());
       } else if (isAssignedAgent
           ? context.getClockMillis() >= backlogEndMillis
+              && !process.hasState(ProcessStatus.State.STOPPED)
           : mode != Mode.INVOKING || !process.isStreamRetained(status.streamId())) {
         // The process was replaced while its agent was unreachable or cut off. The request names
-        // its replacement on the same agent too, so a delayed status must not cause it.
+        // its replacement on the same agent too, so neither a delayed status nor one during a stop
+        // may cause it.
         agent.postRequest(new AgentRequest.StopProcess(process.getName(), STOP_TIMEOUT));
       }
     }
@@ -417,7 +440,7 @@ public final class WorkerSupervisor {
     } else if (mode == Mode.INVOKING && process.ignoresStart()) {
       process.stopProcess(STOP_TIMEOUT);
     } else if (mode == Mode.INVOKING && phase == WorkerStatus.Phase.IDLE) {
-      process.sendStart(workloadStartMillis);
+      sendStart(process);
     } else if (mode == Mode.STOPPED && phase == WorkerStatus.Phase.RUNNING) {
       process.sendRequest(new WorkerRequest.Stop());
     }

@@ -121,7 +121,7 @@ final class WorkloadMetrics {
         status.phase() == WorkerStatus.Phase.SWEEPING || status.lastResult() != null;
     boolean isDelayed = recordArrival(status.streamId(), nowMillis, isFirstAfterTakeover);
     if (!isDelayed
-        && ((status.phase() == WorkerStatus.Phase.RUNNING && !status.recordingStalled())
+        && ((status.phase() == WorkerStatus.Phase.RUNNING && status.isRecording())
             || (!hasSweepCounts && counts.computeTotal() > previous.computeTotal()))) {
       cluster.runningStreams.add(status.streamId());
     }

@@ -61,10 +61,69 @@ class RestartExitScenarioTest extends SweepScenario {
     awaitExit(Kind.UNHEALTHY, "committed a transaction after its restart");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300, 700})
+  void exitAfterACommitFailsIfTheCoordinatorCrashesAfterItsReport(int delayMillis) {
+    startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
+    run.database.recoveryMillis = 4_500;
+    runWhen(
+        () -> run.database.hasNodeExited,
+        () -> simulator.scheduleAction(delayMillis, this::crashCoordinator));
+
+    awaitExit(Kind.UNHEALTHY, "committed a transaction after its restart");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "only the worker's status shows the commit",
+      value = "only the worker process or its agent can report the commit",
       withExceptions = AssertionError.class)
+  void exitAfterACommitFailsIfTheWorkersMachineFailsAtOnce() {
+    startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
+    run.database.recoveryMillis = 4_500;
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        9_000,
+        () -> {
+          SimulatedMachine machine = fleet.listProcesses(SimulatedWorker.class).getFirst().machine;
+          machine.getAgent().hung = true; // It does not forward the last statuses.
+          runWhen(
+              () -> run.database.hasNodeExited,
+              () ->
+                  injector.injectMachineFailure(machine, FailureInjector.FailureKind.CRASH, 1_000));
+        });
+
+    awaitOutcome(Kind.UNHEALTHY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the previous incarnation may have served the commit",
+      withExceptions = AssertionError.class)
+  void exitAfterACommitThatStartedBeforeTheCrashFails() {
+    startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
+    run.database.connectionWaitMillis = 8_000;
+
+    awaitOutcome(Kind.UNHEALTHY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells it from an exit in recovery",
+      withExceptions = AssertionError.class)
+  void exitInTheFirstTransactionFails() {
+    startCrash(DatabaseDefect.NONE, RestartExit.NONE);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        9_000,
+        () -> {
+          SimulatedNode node = run.database.getNode(2);
+          runWhen(node::isListening, () -> node.exitProcess(2));
+        });
+
+    awaitOutcome(Kind.UNHEALTHY);
+  }
+
+  @Test
   void exitAfterACommitFailsIfTheWorkerCrashesAtOnce() {
     startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
     run.database.recoveryMillis = 4_500; // The commit is between two statuses.

@@ -53,6 +53,9 @@ final class SimulatedDatabase {
   /** How long before its commit a transaction started, as if it had waited for a connection. */
   int connectionWaitMillis;
 
+  /** How long a new worker process takes to load its driver, and commits nothing. */
+  int driverLoadMillis;
+
   /** How long the last node takes to apply what it has stored. */
   int lagMillis;
 

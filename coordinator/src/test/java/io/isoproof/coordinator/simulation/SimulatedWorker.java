@@ -9,6 +9,7 @@ import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.CommitSpans;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.KeySelection;
+import io.isoproof.workload.NodeCommitTimes;
 import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
@@ -18,9 +19,7 @@ import io.isoproof.workload.generator.KeySpace;
 import io.isoproof.workload.generator.TransactionGenerator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 
@@ -54,7 +53,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private final Consumer<Object> output;
   private final List<ActivityRecorded> unrecordedActivities = new ArrayList<>();
   private final CommitSpans commitSpans = new CommitSpans();
-  private final Map<String, NodeCommits> commitsByNode = new TreeMap<>();
+  private final NodeCommitTimes commitTimes = new NodeCommitTimes();
   private ActivityTracker activityTracker;
   private Long markerKey;
   private WorkerRequest task;
@@ -74,6 +73,8 @@ final class SimulatedWorker extends SimulatedProcess {
   private long taskEndMillis;
   private Long slowProbeEndMillis;
   private final long startupEndMillis;
+  private final long driverLoadMillis;
+  private WorkerStatus lastStatus;
 
   SimulatedWorker(
       SimulatedMachine machine,
@@ -88,6 +89,7 @@ final class SimulatedWorker extends SimulatedProcess {
     run.observeStream(streamId);
     int clusterIndex = request.parameters().clusterShare().clusterIndex();
     database = run.databases.get(clusterIndex);
+    driverLoadMillis = database.driverLoadMillis;
     WorkerParameters parameters = request.parameters();
     keySpace =
         new KeySpace(
@@ -173,6 +175,10 @@ final class SimulatedWorker extends SimulatedProcess {
     }
   }
 
+  private boolean isDriverLoaded() {
+    return simulator.getNowMillis() >= startupEndMillis + driverLoadMillis;
+  }
+
   boolean isRunningWorkload() {
     return task instanceof WorkerRequest.Start;
   }
@@ -203,6 +209,9 @@ final class SimulatedWorker extends SimulatedProcess {
 
   /** Returns null unless the task is complete. */
   private TaskResult attemptTask() {
+    if (!isDriverLoaded()) {
+      return null;
+    }
     if (simulator.getNowMillis() < taskEndMillis) {
       sweptKeyCount++;
       return null;
@@ -241,13 +250,16 @@ final class SimulatedWorker extends SimulatedProcess {
       SimulatedNode node = database.getNode(index);
       boolean serves = canReach(node) && node.isServing() && database.hasQuorum(index);
       if (serves && (!database.hidesFailover || database.nodeCount == 1)) {
-        commitsByNode.merge(
-            node.name,
-            new NodeCommits(
-                node.name,
-                machine.getClockMillis() - database.connectionWaitMillis,
-                machine.getClockMillis()),
-            NodeCommits::mergeCommits);
+        boolean isFirst =
+            commitTimes.addCommit(
+                new NodeCommits(
+                    node.name,
+                    machine.getClockMillis() - database.connectionWaitMillis,
+                    machine.getClockMillis()));
+        // Each message draws a delay, so other schedules omit this one and keep their seeds.
+        if (isFirst && lastStatus != null && run.restartExit == RestartExit.AT_FIRST_COMMIT) {
+          output.accept(lastStatus.repeatWithCommits(commitTimes.takeCommits()));
+        }
       }
       if (serves) {
         node.observeCommit(this);
@@ -318,7 +330,8 @@ final class SimulatedWorker extends SimulatedProcess {
                 : activityTracker.computeWorkloadMillis(machine.getClockMillis()),
             hasReceivedRequest,
             batchCount,
-            List.copyOf(commitsByNode.values()));
+            commitTimes.takeCommits(),
+            isDriverLoaded() ? driverLoadMillis : null);
     if (activityTracker != null) {
       stopping |= activityTracker.isOverdue(status);
       activityTracker
@@ -326,7 +339,7 @@ final class SimulatedWorker extends SimulatedProcess {
           .ifPresent(
               activity -> unrecordedActivities.add(new ActivityRecorded(streamId, activity)));
     }
-    commitsByNode.clear();
+    lastStatus = status;
     output.accept(status);
   }
 }

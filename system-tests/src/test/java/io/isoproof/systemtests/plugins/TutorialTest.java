@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows docs/tutorial.md against a real Redis server, in a copy outside the repository. */
 @Requires(Prerequisite.REDIS)
@@ -99,9 +98,6 @@ class TutorialTest {
 
   @Test
   @ExtendedTest
-  @ExpectedToFail(
-      value = "a client's start counts as running",
-      withExceptions = AssertionError.class)
   void slowStartOfTheClientProgramIsNoOutage() throws Exception {
     Path testFile = tutorialCopy.resolve("python/redis.yaml");
     try (TestRun run =

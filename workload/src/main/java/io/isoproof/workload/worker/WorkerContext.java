@@ -7,6 +7,7 @@ import io.isoproof.api.Transaction;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.workload.DatabaseHandles;
+import io.isoproof.workload.NodeCommitTimes;
 import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.SecretRedactor;
 import io.isoproof.workload.WorkerConfiguration;
@@ -15,10 +16,7 @@ import io.isoproof.workload.generator.KeySpace;
 import io.isoproof.workload.generator.TransactionGenerator;
 import io.isoproof.workload.generator.UniqueNumbers;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -35,14 +33,20 @@ final class WorkerContext {
   final TransactionGenerator generator;
   final Watchdog watchdog;
   final WorkerMetrics metrics = new WorkerMetrics();
+  final NodeCommitTimes commitTimes = new NodeCommitTimes();
   private final AtomicLongArray processCounts;
-  private final Map<String, NodeCommits> commitsByNode = new ConcurrentHashMap<>();
+  private final Runnable firstCommitListener;
 
+  /**
+   * {@code firstCommitListener} runs after a node's first commit after a gap, and must not block.
+   */
   WorkerContext(
       WorkerConfiguration configuration,
       DatabasePlugin plugin,
       StampClock clock,
-      OperationLog log) {
+      OperationLog log,
+      Runnable firstCommitListener) {
+    this.firstCommitListener = firstCommitListener;
     parameters = configuration.parameters();
     cluster = configuration.cluster();
     this.clock = clock;
@@ -83,14 +87,10 @@ final class WorkerContext {
       String node = transaction.getNode().name();
       long endMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
       long startMillis = endMillis - TimeUnit.MICROSECONDS.toMillis(latencyMicros);
-      commitsByNode.merge(
-          node, new NodeCommits(node, startMillis, endMillis), NodeCommits::mergeCommits);
+      if (commitTimes.addCommit(new NodeCommits(node, startMillis, endMillis))) {
+        firstCommitListener.run();
+      }
     }
-  }
-
-  /** Returns the commits since the previous call. Calls must not overlap. */
-  List<NodeCommits> takeNodeCommits() {
-    return List.copyOf(commitsByNode.keySet()).stream().map(commitsByNode::remove).toList();
   }
 
   /** Returns a generator that depends only on the run's seed and on {@code processId}. */

@@ -44,6 +44,8 @@ public final class WorkerProcess implements AutoCloseable {
   private final WorkerContext context;
   private final int majoritySize;
   private @Nullable ActivityTracker activityTracker;
+  private @Nullable Long driverLoadMillis;
+  private @Nullable WorkerStatus lastStatus;
 
   /** Starts the process's threads. It is idle until the first request. */
   public WorkerProcess(
@@ -65,7 +67,14 @@ public final class WorkerProcess implements AutoCloseable {
             countSampledRecorders(configuration),
             listener -> writerFactory.apply(clock, listener),
             termination::completeExceptionally);
-    context = new WorkerContext(configuration, plugin, clock, log);
+    context =
+        new WorkerContext(
+            configuration,
+            plugin,
+            clock,
+            log,
+            () -> Thread.startVirtualThread(this::reportCommits));
+    Thread.ofPlatform().name("driver").daemon().start(this::loadDriver);
     timer.schedulePeriodically(log::flushOperations, log::getFlushIntervalNanos);
     timer.schedulePeriodically(log::flushClockSamples, FlushPolicy.CLOCK_SAMPLE_INTERVAL);
     timer.schedulePeriodically(context.watchdog::interruptOverdueCalls, MAINTENANCE_INTERVAL);
@@ -109,6 +118,24 @@ public final class WorkerProcess implements AutoCloseable {
     return configuration.createRelayPlan().usesRelays()
         ? majoritySize
         : configuration.recorders().addresses().size();
+  }
+
+  private void loadDriver() {
+    long startMillis = readClockMillis();
+    try {
+      context.database.loadDriver(context.parameters.workerCount());
+    } catch (Exception _) {
+      // If the failure persists, openClient reports it.
+    } finally {
+      finishDriverLoad(readClockMillis() - startMillis);
+    }
+  }
+
+  private synchronized void finishDriverLoad(long durationMillis) {
+    driverLoadMillis = durationMillis;
+    if (lastStatus != null) {
+      reportStatus(); // The coordinator delays the Start request until this status.
+    }
   }
 
   private void runTasks() {
@@ -199,6 +226,13 @@ public final class WorkerProcess implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
+  /** Repeats the last status, because a new one would shorten the interval that detects a stall. */
+  private synchronized void reportCommits() {
+    if (lastStatus != null) {
+      statusListener.accept(lastStatus.repeatWithCommits(context.commitTimes.takeCommits()));
+    }
+  }
+
   private synchronized void reportStatus() {
     WorkerMetrics metrics = context.metrics;
     long clockMillis = readClockMillis();
@@ -225,7 +259,9 @@ public final class WorkerProcess implements AutoCloseable {
             activityTracker == null ? 0 : activityTracker.computeWorkloadMillis(clockMillis),
             hasReceivedRequest,
             context.log.getRecordedBatchCount(),
-            context.takeNodeCommits());
+            context.commitTimes.takeCommits(),
+            driverLoadMillis);
+    lastStatus = status;
     if (activityTracker != null) {
       activityTracker
           .addStatus(status, metrics.getReadOkCount())

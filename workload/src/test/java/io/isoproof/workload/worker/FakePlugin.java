@@ -59,6 +59,11 @@ final class FakePlugin implements DatabasePlugin {
   public Database openDatabase(Cluster cluster) {
     return new Database() {
       @Override
+      public void loadDriver(int clientCount) {
+        callListener.accept("loadDriver");
+      }
+
+      @Override
       public Client openClient(Node node, Duration timeout) {
         callListener.accept("openClient");
         return new FakeClient();

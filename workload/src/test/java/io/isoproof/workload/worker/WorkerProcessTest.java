@@ -65,6 +65,7 @@ class WorkerProcessTest {
   private final FakePlugin plugin = new FakePlugin();
   private final FakeStreamWriter writer = new FakeStreamWriter();
   private final List<NodeCommits> nodeCommits = new CopyOnWriteArrayList<>();
+  private final List<WorkerStatus> statuses = new CopyOnWriteArrayList<>();
   private WorkerRequest.Start startRequest = new WorkerRequest.Start(0);
   private volatile WorkerStatus lastStatus;
   private volatile TaskResult lastResult;
@@ -155,6 +156,33 @@ class WorkerProcessTest {
                     .isBetween(
                         Math.max(startMillis, commits.lastStartMillis()),
                         System.nanoTime() / 1_000_000));
+  }
+
+  @Test
+  void statusHasTheDriversLoadTimeOnceItIsLoaded() throws Exception {
+    CompletableFuture<Boolean> release = hangOneCall("loadDriver");
+    startWorkload(2, 1);
+    waitUntil(() -> lastStatus != null);
+    assertThat(lastStatus.driverLoadMillis()).isNull();
+
+    release.complete(true);
+
+    waitUntil(() -> lastStatus.driverLoadMillis() != null);
+  }
+
+  @Test
+  void firstCommitOfANodeRepeatsTheLastStatus() throws Exception {
+    startWorkload(2, 1);
+    waitUntil(() -> lastStatus != null);
+
+    plugin.interceptor = transaction -> transaction.setNode(NODES.getFirst());
+
+    waitUntil(() -> statuses.stream().anyMatch(status -> !status.nodeCommits().isEmpty()));
+    waitUntil(
+        () -> {
+          List<Long> times = statuses.stream().map(WorkerStatus::clockMillis).toList();
+          return Set.copyOf(times).size() < times.size();
+        });
   }
 
   @Test
@@ -533,6 +561,7 @@ class WorkerProcessTest {
             },
             status -> {
               lastResult = status.lastResult();
+              statuses.add(status);
               lastStatus = status;
               nodeCommits.addAll(status.nodeCommits());
             });

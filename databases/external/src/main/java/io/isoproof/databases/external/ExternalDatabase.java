@@ -36,6 +36,11 @@ final class ExternalDatabase implements Database {
   }
 
   @Override
+  public void loadDriver(int clientCount) throws IOException, InterruptedException {
+    pool.startPrograms(clientCount);
+  }
+
+  @Override
   public Client openClient(Node node, Duration timeout) throws Exception {
     ExternalClient client = createClient(timeout);
     client.openConnection("open", node);

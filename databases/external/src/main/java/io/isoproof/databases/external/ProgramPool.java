@@ -5,6 +5,7 @@ import io.isoproof.databases.common.CommonOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +30,20 @@ final class ProgramPool implements AutoCloseable {
       throw new IllegalArgumentException("option 'client-command' must not be empty");
     }
     maxUserCount = CommonOptions.getInteger(cluster, ExternalPlugin.WORKERS_PER_PROGRAM, 1);
+  }
+
+  /** Returns when enough programs for {@code userCount} users are initialized. */
+  void startPrograms(int userCount) throws IOException, InterruptedException {
+    for (ClientProgram program : launchPrograms(userCount)) {
+      program.awaitInitialization();
+    }
+  }
+
+  private synchronized List<ClientProgram> launchPrograms(int userCount) throws IOException {
+    while (!closed && userCounts.size() < Math.ceilDiv(userCount, maxUserCount)) {
+      userCounts.put(new ClientProgram(cluster, loggedCharacterCount), 0);
+    }
+    return List.copyOf(userCounts.keySet());
   }
 
   /** Returns an initialized program, which the caller must release. */

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,25 @@ class ExternalPluginTest {
     assertThat(transaction.getNode()).isEqualTo(NODES.getLast());
     assertThat(transaction.getDatabaseTransactionId()).isEqualTo("t7");
     assertThat(database.findPrimaries()).containsExactly(NODES.getLast());
+  }
+
+  @Test
+  void loadDriverStartsTheProgramsOfAllClients(@TempDir Path directory) throws Exception {
+    Path pidFile = directory.resolve("pids");
+    openDatabase(
+        Map.of(
+            "workers-per-program",
+            "2",
+            "client-command",
+            "echo $$ >> %s; exec python3 src/test/resources/faulty_program.py".formatted(pidFile)));
+
+    database.loadDriver(3);
+
+    List<String> pids = Files.readAllLines(pidFile);
+    assertThat(pids).hasSize(2);
+    for (int index = 0; index < 3; index++) {
+      assertThat(pids).contains(Long.toString(readProcessId(openClient(LONG_TIMEOUT), 2)));
+    }
   }
 
   @Test
