@@ -228,7 +228,7 @@ public final class WorkerProcess implements AutoCloseable {
 
   /** Repeats the last status, because a new one would shorten the interval that detects a stall. */
   private synchronized void reportCommits() {
-    if (lastStatus != null) {
+    if (lastStatus != null && tasks.getPhase() == WorkerStatus.Phase.RUNNING) {
       statusListener.accept(lastStatus.repeatWithCommits(context.commitTimes.takeCommits()));
     }
   }
