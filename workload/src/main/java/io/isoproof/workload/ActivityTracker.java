@@ -8,11 +8,13 @@ import java.util.Optional;
 
 /** Turns one process's statuses into {@link WorkerActivity} records. Not thread-safe. */
 public final class ActivityTracker {
+  private static final long STATUS_INTERVAL_MILLIS = 1_000;
+
   /** After a longer interval between statuses, as in a pause, the commit times are unknown. */
   private static final long MAX_STATUS_INTERVAL_MILLIS = 4_000;
 
   /** A longer interval between statuses may include a short pause, which is no outage. */
-  private static final long MAX_TIMELY_INTERVAL_MILLIS = 1_250;
+  public static final long MAX_TIMELY_INTERVAL_MILLIS = 1_250;
 
   /**
    * A record spans this fraction of the time so far, which gives under 140 records in two hours.
@@ -68,11 +70,14 @@ public final class ActivityTracker {
     if (nowMillis - lastStatusMillis <= MAX_STATUS_INTERVAL_MILLIS) {
       boolean lacksReads =
           status.appendOkCount() > lastAppendOkCount && readOkCount == lastReadOkCount;
-      findLevel(status).ifPresent(level -> addPeriod(nowMillis, level, lacksReads));
+      boolean isPauseInOutage =
+          nowMillis - lastStatusMillis > MAX_TIMELY_INTERVAL_MILLIS
+              && !commitSpans.tryAddStall(
+                  originClockMillis + lastStatusMillis, status.clockMillis());
+      // The process did not run while its status was overdue.
+      long endMillis = isPauseInOutage ? lastStatusMillis + STATUS_INTERVAL_MILLIS : nowMillis;
+      findLevel(status).ifPresent(level -> addPeriod(endMillis, level, lacksReads));
       pendingAppendOkCount += status.appendOkCount() - lastAppendOkCount;
-      if (nowMillis - lastStatusMillis > MAX_TIMELY_INTERVAL_MILLIS) {
-        commitSpans.addStall(originClockMillis + lastStatusMillis, status.clockMillis());
-      }
     }
     lastStatusMillis = nowMillis;
     lastTransactionCount = status.countTransactions();

@@ -27,11 +27,13 @@ public final class CommitSpans {
     lastCommitMillis = Math.max(lastCommitMillis, clockMillis);
   }
 
-  /** Counts a time in which the process may have been suspended, unless an outage preceded it. */
-  synchronized void addStall(long startClockMillis, long endClockMillis) {
-    if (hasCommit && startClockMillis - lastCommitMillis < MIN_GAP_MILLIS) {
+  /** Counts a time in which the process may have been suspended. False if an outage preceded it. */
+  synchronized boolean tryAddStall(long startClockMillis, long endClockMillis) {
+    boolean followsCommit = hasCommit && startClockMillis - lastCommitMillis < MIN_GAP_MILLIS;
+    if (followsCommit) {
       closedSpans.add(new Span(startClockMillis, endClockMillis));
     }
+    return followsCommit;
   }
 
   /**

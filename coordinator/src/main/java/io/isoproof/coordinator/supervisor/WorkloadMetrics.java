@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.supervisor;
 
 import io.isoproof.run.log.MetricsSample;
+import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
 import java.util.ArrayDeque;
@@ -78,6 +79,7 @@ final class WorkloadMetrics {
   private final Map<Integer, Counts> countsByStream = new HashMap<>();
   private final Map<Integer, Long> recordedCountByStream = new HashMap<>();
   private final Map<Integer, Long> arrivalMillisByStream = new HashMap<>();
+  private final Map<Integer, Long> clockMillisByStream = new HashMap<>();
   private final Map<Integer, Long> backlogEndMillisByStream = new HashMap<>();
   private final Latencies transactionLatencies = new Latencies();
   private final Latencies recordingLatencies = new Latencies();
@@ -120,7 +122,15 @@ final class WorkloadMetrics {
     boolean hasSweepCounts =
         status.phase() == WorkerStatus.Phase.SWEEPING || status.lastResult() != null;
     boolean isDelayed = recordArrival(status.streamId(), nowMillis, isFirstAfterTakeover);
+    Long previousClockMillis = clockMillisByStream.put(status.streamId(), status.clockMillis());
+    // The process's own record has the part of that interval in which it ran.
+    boolean isPauseInOutage =
+        previousClockMillis != null
+            && status.clockMillis() - previousClockMillis
+                > ActivityTracker.MAX_TIMELY_INTERVAL_MILLIS
+            && counts.appendOkCount() == previous.appendOkCount();
     if (!isDelayed
+        && !isPauseInOutage
         && ((status.phase() == WorkerStatus.Phase.RUNNING && status.isRecording())
             || (!hasSweepCounts && counts.computeTotal() > previous.computeTotal()))) {
       cluster.runningStreams.add(status.streamId());

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** How the start of the only worker process affects the longest outage. */
+/** How a start or a pause of the only worker process affects the longest outage. */
 class WorkerStartScenarioTest extends SweepScenario {
   @Test
   void slowDriverOfEachProcessIsNoOutage() {
@@ -33,6 +33,24 @@ class WorkerStartScenarioTest extends SweepScenario {
         });
 
     assertThat(awaitLongestOutageMillis()).isGreaterThan(16_000);
+  }
+
+  /**
+   * The process runs for 3.1 s of an outage of 6 s. Up to a status interval of its pause counts.
+   */
+  @Test
+  void pauseDoesNotLengthenAnOutage() {
+    startRun(DatabaseDefect.NONE);
+    scheduleAction(5_000, () -> run.database.refusesAppends = true);
+    scheduleAction(7_000, () -> setWorkerHung(true));
+    scheduleAction(9_900, () -> setWorkerHung(false));
+    scheduleAction(11_000, () -> run.database.refusesAppends = false);
+
+    assertThat(awaitLongestOutageMillis()).isBetween(2_000L, 4_300L);
+  }
+
+  private void setWorkerHung(boolean hung) {
+    fleet.listProcesses(SimulatedWorker.class).getFirst().hung = hung;
   }
 
   @Test

@@ -183,15 +183,18 @@ record ClusterWorkload(
 
   /** The commits of one pass do not shorten an outage of another. */
   long computeLongestOutageMillis() {
-    int processCount =
-        configuration
-            .database()
-            .selectClusterPart(configuration.listProcessNames(TargetRole.WORKER), clusterIndex)
-            .size();
+    int processCount = countProcesses();
     return passTimelines.stream()
         .mapToLong(pass -> pass.computeLongestOutageMillis(processCount))
         .max()
         .orElseThrow();
+  }
+
+  int countProcesses() {
+    return configuration
+        .database()
+        .selectClusterPart(configuration.listProcessNames(TargetRole.WORKER), clusterIndex)
+        .size();
   }
 
   /** Returns the cluster as the subject of a sentence. */

@@ -73,11 +73,14 @@ public record Coverage(
     CoverageWindows.Windows windows = CoverageWindows.listWindows(workload);
     double minAppendCount =
         computeMinAppendRate(workload.configuration()) * windows.unexcusedMillis() / 1_000;
+    IntervalSet outages = new IntervalSet();
+    outages.addIntervals(timeline.listExactOutages(workload.countProcesses()));
     return new Coverage(
         windows.intervals().size(),
         windows.intervals().stream()
             .filter(window -> timeline.countAppends(window) >= minAppendCount)
             .filter(window -> timeline.hasActivity(window, Level.APPENDS_COMMITTED))
+            .filter(window -> outages.measureOverlapMillis(window) < window.getLengthMillis())
             .filter(window -> options.readFraction() == 0 || !timeline.lacksReads(window))
             .count(),
         plannedCount,

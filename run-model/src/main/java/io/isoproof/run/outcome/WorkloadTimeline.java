@@ -122,10 +122,15 @@ final class WorkloadTimeline {
    * @param processCount the cluster's number of worker processes
    */
   long computeLongestOutageMillis(int processCount) {
-    return commitTimes.listOutages(listOutages(), processCount, workloadMillis).stream()
+    return listExactOutages(processCount).stream()
         .mapToLong(getTimes(Level.RUNNING)::measureOverlapMillis)
         .max()
         .orElse(0);
+  }
+
+  /** Returns the times without a commit, as exactly as {@link CommitTimes} knows them. */
+  List<Interval> listExactOutages(int processCount) {
+    return commitTimes.listOutages(listOutages(), processCount, workloadMillis);
   }
 
   private void addActivity(WorkerActivity activity) {

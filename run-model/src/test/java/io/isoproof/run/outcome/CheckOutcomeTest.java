@@ -720,6 +720,17 @@ class CheckOutcomeTest {
     assertThat(decideOutcome(run, Verdict.VALID).kind().getExitCode()).isEqualTo(exitCode);
   }
 
+  /** The third of four windows starts at 11 s, within the last report that has a commit. */
+  @ParameterizedTest
+  @CsvSource({"10900, 2", "11100, 0"})
+  void windowAfterTheLastCommitDoesNotCount(long lastCommitMillis, int expectedExitCode) {
+    LoggedRun run = new LoggedRun("faults=none", "workload.processes=1", "duration=22s");
+    run.appendsCommit = second -> second <= 11;
+    run.listCommitSpans = _ -> List.of(new WorkerActivity.Span(0, lastCommitMillis));
+
+    assertThat(decideOutcome(run, Verdict.VALID).kind().getExitCode()).isEqualTo(expectedExitCode);
+  }
+
   @Test
   void reportWithTheFirstCommitIsNoOutage() {
     LoggedRun run = new LoggedRun("faults=none", "workload.processes=1", "health.max-outage=2s");
