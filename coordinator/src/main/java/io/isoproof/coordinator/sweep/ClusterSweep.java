@@ -401,7 +401,7 @@ public final class ClusterSweep {
     }
     long startMillis = passStartMillis.getAsLong();
     passStartMillis = OptionalLong.empty();
-    listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks));
+    listActiveNodes().forEach(node -> node.finishPass(startMillis, tasks, hasAnsweringPeer(node)));
     deactivateSilentNodes();
     if (state == State.CONVERGE) {
       nodes.forEach(node -> recordLag(node, isLagOverdue(node, startMillis)));
@@ -421,6 +421,12 @@ public final class ClusterSweep {
     if (!listActiveNodes().isEmpty()) {
       evaluatePass(startMillis);
     }
+  }
+
+  private boolean hasAnsweringPeer(SweptNode node) {
+    return nodes.stream()
+        .anyMatch(
+            other -> other.index != node.index && other.isAwaited() && !other.hasUnansweredRead());
   }
 
   /** Returns whether half of the nodes are lost or interrupted, or are peers that a fault holds. */

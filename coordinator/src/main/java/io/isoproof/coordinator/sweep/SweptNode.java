@@ -189,8 +189,11 @@ final class SweptNode {
 
   /**
    * Has another machine try a node that leaves a key unread. After the timeout its status is final.
+   *
+   * @param hasAnsweringPeer whether another awaited node has no unanswered read. Only then does a
+   *     failed node time out at once, because a sweep without an awaited node cannot finish
    */
-  void finishPass(long passStartMillis, WorkerTasks tasks) {
+  void finishPass(long passStartMillis, WorkerTasks tasks, boolean hasAnsweringPeer) {
     lastFailedHosts =
         answeredByHost.keySet().stream()
             .filter(host -> !answeredByHost.getOrDefault(host, true))
@@ -209,7 +212,9 @@ final class SweptNode {
               context.getTimeouts().recovery().toMillis(),
               2 * context.getTimeouts().agent().toMillis());
       long sinceMillis = silenceStartMillis + (excused ? 0 : excusedMillis);
-      if (timedOut || passStartMillis - sinceMillis >= timeoutMillis || status == Status.FAILED) {
+      if (timedOut
+          || passStartMillis - sinceMillis >= timeoutMillis
+          || (status == Status.FAILED && hasAnsweringPeer)) {
         setStatus(
             isConfirmed ? Status.FAILED : Status.NOT_CHECKED,
             "%sdid not answer the reads from %s for %s (%slast error: %s)"

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing but a node's own later read clears what the sweep has seen there. */
 class SweepEvidenceScenarioTest extends SweepScenario {
@@ -116,9 +115,6 @@ class SweepEvidenceScenarioTest extends SweepScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a failed node times out at its first unanswered read",
-      withExceptions = AssertionError.class)
   void rebootOfNodesThatHaveAllFailedDoesNotEndTheSweep() {
     startRun(DatabaseDefect.HIDES_LAST_APPENDS);
     run.pageKeyCount = 3;
