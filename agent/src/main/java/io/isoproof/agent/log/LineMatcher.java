@@ -39,8 +39,18 @@ final class LineMatcher {
    * @param isLogComplete whether nothing more will be read
    */
   Optional<String> findExcerpt(Segment segment, boolean isLogComplete) {
+    boolean isUnfinished = segment.end() == LogFile.End.FILE && !isLogComplete;
     return findMatcher(segment, isLogComplete)
-        .map(matcher -> createExcerpt(matcher, redactor.apply(segment.text())));
+        .map(
+            matcher -> {
+              String text = redactor.apply(segment.text());
+              return createExcerpt(matcher, isUnfinished ? cutAfterMatch(matcher, text) : text);
+            });
+  }
+
+  /** A line that is still being written may end with the start of a secret. */
+  private static String cutAfterMatch(Matcher matcher, String text) {
+    return text.substring(0, matcher.reset(text).find() ? matcher.end() : 0) + "...";
   }
 
   @SuppressWarnings("JdkObsolete") // This is the streaming use that hitEnd and requireEnd are for.

@@ -482,6 +482,16 @@ class LogFollowerTest implements LogSource {
   }
 
   @Test
+  void lineThatIsStillBeingWrittenIsQuotedWithoutTheStartOfASecret() throws IOException {
+    startRun();
+    appendText(LOG, "hunter2 PANIC: login with hunte");
+    follower.pollLogs();
+
+    assertThat(follower.listMatches())
+        .containsExactly(new LogMatch("n1", false, "server.log: [redacted] PANIC..."));
+  }
+
+  @Test
   void backlogThatOutlastsTheTimeoutIsAProblemUntilItIsRead() throws IOException {
     startRun();
     appendText(LOG, "a line\n".repeat(100_000));
