@@ -78,6 +78,9 @@ final class HealCommand implements Callable<Integer> {
 
   private int healRun(RunFiles files) throws IOException, InterruptedException {
     files.requireInactive();
+    if (directory == null) {
+      System.err.println("healing the run in " + files.directory());
+    }
     RunManifest manifest = files.readManifest();
     boolean finishesRun = !cleanUpOnly && manifest.placement() != null && files.needsHeal();
     if (finishesRun && manifest.listCells().isEmpty()) {

@@ -28,10 +28,10 @@ final class StopCommand implements Callable<Integer> {
 
   private int stopRun() throws IOException, InterruptedException {
     if (run.queryCoordinator(new StatusRequest.StopRun()).isEmpty()) {
-      RunFiles files = RunFiles.openStartedRun(run.directory).requireWholeRun();
+      RunFiles files = RunFiles.openRunToStop(run.directory).requireWholeRun();
       boolean isForwarded = forwardStop(files);
       files.requestStop(); // A standby relays this stop, or applies it after its takeover.
-      if (!isForwarded && !files.isActive()) {
+      if (!isForwarded && !files.isStarting() && !files.isActive()) {
         System.out.println("The run in " + files.directory() + " is not active.");
         return 0;
       }

@@ -60,15 +60,16 @@ class CellCommandsTest {
     Path parent = Files.createDirectory(directory.resolve("runs"));
     RunFiles started = new RunFiles(Files.move(createRun("valid", "valid"), parent.resolve("1")));
     RunManifest manifest = started.readManifest();
-    new RunFiles(Files.createDirectory(parent.resolve("2")))
-        .writeManifest(
-            new RunManifest(
-                manifest.runId() + "-later",
-                manifest.configuration(),
-                manifest.localSettings(),
-                /* listenAddress= */ null,
-                /* placement= */ null,
-                /* standby= */ false));
+    RunFiles refused = new RunFiles(Files.createDirectory(parent.resolve("2")));
+    refused.lockRun().close();
+    refused.writeManifest(
+        new RunManifest(
+            manifest.runId() + "-later",
+            manifest.configuration(),
+            manifest.localSettings(),
+            /* listenAddress= */ null,
+            /* placement= */ null,
+            /* standby= */ false));
 
     runCommand(0, "stop");
 

@@ -3,6 +3,7 @@ package io.isoproof.run.state;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.run.config.ConfigurationException;
@@ -47,6 +48,12 @@ public record RunFiles(Path directory) {
   private static final String STARTED_FILE = "workload-started";
   private static final String TEST_PATH_FILE = "test-file-path";
   private static final String LOCK_FILE = "run.lock";
+  private static final String JUNIT_FILE = "junit.xml";
+
+  /** Tells which inactive runs a command prefers by default. */
+  interface RunFilter {
+    boolean accepts(RunFiles run) throws IOException;
+  }
 
   public RunFiles {
     directory = directory.toAbsolutePath().normalize();
@@ -58,7 +65,7 @@ public record RunFiles(Path directory) {
    */
   public static RunFiles openRun(@Nullable Path directory) throws IOException {
     if (directory == null) {
-      return selectRun(DEFAULT_PARENT, false);
+      return selectRun(DEFAULT_PARENT, _ -> true);
     }
     RunFiles files = new RunFiles(directory);
     if (!files.hasManifest()) {
@@ -70,10 +77,41 @@ public record RunFiles(Path directory) {
 
   /** As {@link #openRun}, but by default skips the runs that were refused before they started. */
   public static RunFiles openStartedRun(@Nullable Path directory) throws IOException {
-    return directory == null ? selectRun(DEFAULT_PARENT, true) : openRun(directory);
+    return directory == null ? selectRun(DEFAULT_PARENT, RunFiles::hasStarted) : openRun(directory);
   }
 
-  static RunFiles selectRun(Path parent, boolean preferStarted) throws IOException {
+  /** As {@link #openStartedRun}, but does not skip a run that {@link #isStarting}. */
+  public static RunFiles openRunToStop(@Nullable Path directory) throws IOException {
+    return directory == null
+        ? selectRun(DEFAULT_PARENT, RunFiles::isStoppable)
+        : openRun(directory);
+  }
+
+  boolean isStoppable() throws IOException {
+    return hasStarted() || isStarting();
+  }
+
+  /** Returns whether this run was placed, and was not refused or may have left processes. */
+  boolean hasStarted() throws IOException {
+    RunManifest manifest = readManifest();
+    if (manifest.placement() == null) {
+      return false;
+    }
+    return hasStartedWorkload()
+        || readOutcome().filter(outcome -> outcome.kind() == RunOutcome.Kind.BAD_INPUT).isEmpty()
+        || (manifest.usesFleet()
+            ? manifest.configuration().database().leaveRunning()
+            : AgentCleanup.hasLeftovers(directory));
+  }
+
+  /** Returns whether this new run has neither called {@link #lockRun} nor failed before that. */
+  public boolean isStarting() throws IOException {
+    return !Files.exists(directory.resolve(LOCK_FILE))
+        && !Files.exists(directory.resolve(JUNIT_FILE))
+        && readManifest().placement() == null;
+  }
+
+  static RunFiles selectRun(Path parent, RunFilter preferredRuns) throws IOException {
     List<RunFiles> allRuns = listRuns(parent);
     if (allRuns.isEmpty()) {
       throw new ConfigurationException(
@@ -90,7 +128,7 @@ public record RunFiles(Path directory) {
     }
     List<RunFiles> runs = sortByStartTime(allRuns).reversed();
     for (RunFiles run : runs) {
-      if (preferStarted && run.readManifest().placement() != null) {
+      if (preferredRuns.accepts(run)) {
         return run;
       }
     }

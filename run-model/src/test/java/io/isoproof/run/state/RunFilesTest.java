@@ -3,6 +3,7 @@ package io.isoproof.run.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.config.FakePlugin;
+import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
 import java.io.IOException;
@@ -10,8 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunFilesTest {
   @TempDir Path parent;
@@ -19,7 +23,13 @@ class RunFilesTest {
   private RunFiles createRun(String name, Placement placement) throws IOException {
     RunFiles files = new RunFiles(Files.createDirectory(parent.resolve(name)));
     files.writeManifest(
-        new RunManifest(name, FakePlugin.createConfiguration(), null, null, placement, false));
+        new RunManifest(
+            name,
+            FakePlugin.createConfiguration(),
+            new LocalSettings(List.of(), Map.of(), null, List.of(), Map.of(), false, null, 0),
+            null,
+            placement,
+            false));
     return files;
   }
 
@@ -91,10 +101,38 @@ class RunFilesTest {
     RunFiles refused = createRun("2", null);
 
     try (var _ = started.lockRun()) {
-      assertThat(RunFiles.selectRun(parent, false)).isEqualTo(started);
+      assertThat(RunFiles.selectRun(parent, _ -> true)).isEqualTo(started);
     }
-    assertThat(RunFiles.selectRun(parent, true)).isEqualTo(started);
-    assertThat(RunFiles.selectRun(parent, false)).isEqualTo(refused);
+    assertThat(RunFiles.selectRun(parent, RunFiles::hasStarted)).isEqualTo(started);
+    assertThat(RunFiles.selectRun(parent, _ -> true)).isEqualTo(refused);
+  }
+
+  @Test
+  void runThatWasRefusedAfterItsPlacementIsSkippedUnlessItHasLeftProcesses() throws IOException {
+    Placement placement = new Placement(List.of(), List.of());
+    RunFiles started = createRun("1", placement);
+    RunFiles refused = createRun("2", placement);
+    endAttempt(refused, new RunOutcome(RunOutcome.Kind.BAD_INPUT, "the port is in use"));
+
+    assertThat(RunFiles.selectRun(parent, RunFiles::hasStarted)).isEqualTo(started);
+
+    Files.createFile(
+        Files.createDirectories(refused.directory().resolve("agents/agent")).resolve("run.json"));
+
+    assertThat(RunFiles.selectRun(parent, RunFiles::hasStarted)).isEqualTo(refused);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"run.lock", "junit.xml"})
+  void stopSelectsAnUnplacedRunOnlyWhileItIsStarting(String laterFile) throws IOException {
+    RunFiles earlier = createRun("1", new Placement(List.of(), List.of()));
+    RunFiles unplaced = createRun("2", null);
+
+    assertThat(RunFiles.selectRun(parent, RunFiles::isStoppable)).isEqualTo(unplaced);
+
+    Files.createFile(unplaced.directory().resolve(laterFile));
+
+    assertThat(RunFiles.selectRun(parent, RunFiles::isStoppable)).isEqualTo(earlier);
   }
 
   @Test
@@ -103,8 +141,8 @@ class RunFilesTest {
     Files.move(createRun("run_1", placement).directory(), parent.resolve("z-baseline"));
     RunFiles latest = createRun("run_2", placement);
 
-    assertThat(RunFiles.selectRun(parent, false)).isEqualTo(latest);
-    assertThat(RunFiles.selectRun(parent, true)).isEqualTo(latest);
+    assertThat(RunFiles.selectRun(parent, _ -> true)).isEqualTo(latest);
+    assertThat(RunFiles.selectRun(parent, RunFiles::hasStarted)).isEqualTo(latest);
   }
 
   @Test
@@ -113,7 +151,7 @@ class RunFilesTest {
     RunFiles active = createRun("2", null);
 
     try (var _ = active.lockRun()) {
-      assertThat(RunFiles.selectRun(parent, false)).isEqualTo(active);
+      assertThat(RunFiles.selectRun(parent, _ -> true)).isEqualTo(active);
     }
   }
 
