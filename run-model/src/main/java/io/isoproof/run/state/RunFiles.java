@@ -87,8 +87,9 @@ public record RunFiles(Path directory) {
         : openRun(directory);
   }
 
+  /** A starting run can become active during the selection, so that is checked last. */
   boolean isStoppable() throws IOException {
-    return hasStarted() || isStarting();
+    return hasStarted() || isStarting() || isActive();
   }
 
   /** Returns whether this run was placed, and was not refused or may have left processes. */

@@ -136,6 +136,15 @@ class RunFilesTest {
   }
 
   @Test
+  void unplacedRunThatBecomesActiveDuringTheSelectionIsStoppable() throws IOException {
+    RunFiles unplaced = createRun("1", null);
+
+    try (var _ = unplaced.lockRun()) {
+      assertThat(unplaced.isStoppable()).isTrue();
+    }
+  }
+
+  @Test
   void latestRunIsSelectedByStartTimeAndNotByName() throws IOException {
     Placement placement = new Placement(List.of(), List.of());
     Files.move(createRun("run_1", placement).directory(), parent.resolve("z-baseline"));
