@@ -22,6 +22,10 @@ These seeds have a `ScheduleVariation`, and the oracle was wrong in each.
 | 4306445 | A replaced worker process reads one node 35 s after a confirmed loss, and gets appends that were published since | The nodes agreed when the loss ended the sweep | Only lists from before that result show that a node lags |
 | 4377605 | A fault crashes the only coordinator, and the restarted one hangs before its takeover, so later faults are missed | No coordinator ran when they were due | A standby's failure delays a fault if no other coordinator ran during it, in the 5 s before that fault |
 | 4427295 | A successor heals a crash 3 s late, and a later fault waits 1.8 s for the recovery instead of being skipped | A fault waits for as long as the coordinator has delayed a recovery | That wait after a takeover too, not only after a late start. Every node must still serve before the effect |
+| 4517298, 4634461 | A sweep fails without a quorum, and the harness dies after the final stop. `heal` keeps the failure | No sweep is repeated after the start of that stop | A node that was broken or absent in the earlier sweep counts against the quorum |
+| 4614831 | A node exits 143 ms before a reboot, which is not listed as its interruption | The node was down already | Nothing new: the rule took the exit's planned time instead of its true one |
+| 4617629 | One agent confirms its part of a `restart` under load, and a hung one applies its part after the sweep | A fault took effect if an agent confirmed it | Effects after a process fault is logged as effective do not date it |
+| 4625339 | A node reboots before its first readiness, and then fails every start. `node-exits` passes | Failed starts fail it only for a node that was once ready | That pass, if the node was never logged as up and never ready for 5 s |
 
 Wrong guess: the partition of the coordinator seemed to cause the `unknown` of seed 216891. The outcome was decided before it.
 

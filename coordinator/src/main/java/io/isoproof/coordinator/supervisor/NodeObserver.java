@@ -77,6 +77,10 @@ final class NodeObserver {
   private final NodeTimeline timeline;
   private final LongSupplier elapsedMillis;
   private final long inheritedElapsedMillis;
+
+  /** The elapsed time is less than this until the clock of a predecessor's workload is resumed. */
+  private final long minResumedMillis;
+
   private final JournalReader journal;
   private final FailedStartReviewer startReviewer;
   private final Map<String, Observation> observationsByNode = new LinkedHashMap<>();
@@ -106,6 +110,8 @@ final class NodeObserver {
         predecessorLog.getSamples().isEmpty()
             ? 0
             : predecessorLog.getSamples().getLast().elapsedMillis();
+    minResumedMillis =
+        Math.max(inheritedElapsedMillis, predecessorLog.getLastPhase() == RunPhase.RUNNING ? 1 : 0);
     journal = new JournalReader(context.log());
     startReviewer = new FailedStartReviewer(commits, context.getClockMillis());
     finished = !context.log().canWorkersRecord();
@@ -152,7 +158,7 @@ final class NodeObserver {
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
     long agentMillis = report.clockMillis() + agent.getReportAgeMillis();
     // A successor cannot date an event before it has resumed the clock. The agent repeats it.
-    if (finished || elapsedMillis.getAsLong() < inheritedElapsedMillis) {
+    if (finished || elapsedMillis.getAsLong() < minResumedMillis) {
       return;
     }
     for (Observation observation : observationsByAgent.getOrDefault(agent.getName(), List.of())) {

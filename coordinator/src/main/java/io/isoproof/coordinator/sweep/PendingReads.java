@@ -168,7 +168,10 @@ final class PendingReads {
         taskId ->
             new WorkerRequest.Read(taskId, taskReads, plan.selectDigests(clusterIndex, ranges)),
         taskReads.stream()
-            .flatMap(read -> nodes.get(read.nodeIndex()).lastFailedHosts.stream())
+            .map(read -> nodes.get(read.nodeIndex()).lastFailedHosts)
+            // A node that failed from every host would cancel the other nodes' preferences.
+            .filter(tasks::hasProcessOutside)
+            .flatMap(List::stream)
             .collect(toSet()),
         (result, origin) -> {
           for (int index = 0; index < taskReads.size(); index++) {

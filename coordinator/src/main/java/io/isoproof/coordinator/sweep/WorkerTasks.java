@@ -68,6 +68,11 @@ final class WorkerTasks {
     return processes.stream().filter(WorkerSlot::isAvailable).toList();
   }
 
+  /** Returns whether an available process is on none of {@code hosts}. */
+  boolean hasProcessOutside(List<String> hosts) {
+    return listAvailableProcesses().stream().anyMatch(process -> !hosts.contains(getHost(process)));
+  }
+
   /** Returns whether no process is available, and no move explains that. */
   boolean lacksProcess() {
     return listAvailableProcesses().isEmpty() && processes.stream().noneMatch(WorkerSlot::isMoving);

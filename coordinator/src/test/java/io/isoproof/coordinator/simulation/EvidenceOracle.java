@@ -191,10 +191,14 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
 
   /** Returns whether the node exited too shortly before {@code timeMillis} to be sampled. */
   private boolean hasJustExited(Node node, long timeMillis) {
+    SimulatedDatabase database = node.database();
+    long exitMillis =
+        database.hasOccurred(DatabaseDefect.NODE_EXIT)
+            ? database.getDefectMillis()
+            : toVirtualMillis(database.defectDelayMillis);
     return node.isDefective()
-        && node.database().hasNodeExited
-        && Math.abs(timeMillis - toVirtualMillis(node.database().defectDelayMillis))
-            <= 2 * SimulatedFleet.TICK_MILLIS;
+        && database.hasNodeExited
+        && Math.abs(timeMillis - exitMillis) <= 2 * SimulatedFleet.TICK_MILLIS;
   }
 
   private boolean isExplained(Node node, NodeInterval interval) {

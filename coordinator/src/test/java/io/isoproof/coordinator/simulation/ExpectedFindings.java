@@ -622,11 +622,20 @@ record ExpectedFindings(RunTruth truth) {
         failure -> failure.cutsPower() && failure.machine().equals(node.machine()));
   }
 
-  /** Returns whether the node had the time to fail three starts, which no stuck fault reports. */
+  /**
+   * Returns whether a node that was once ready had the time to fail three starts, which no stuck
+   * fault reports.
+   */
   private boolean endsWithFailedStarts(SimulatedDatabase database) {
     long startMillis = truth.observer.observationEndMillis - 3 * RunTruth.DETECTION_MILLIS;
-    return database.getDefectMillis() < startMillis
-        && !truth.mayBeExempt(truth.getDefectiveNode(database))
+    Node node = truth.getDefectiveNode(database);
+    boolean wasReady =
+        truth.log.getNodeTimeline().hasBeenUp(node.name())
+            || truth.getSamples(node).ready().measureLongestMillis(0, truth.endMillis, true)
+                >= RunTruth.DETECTION_MILLIS;
+    return wasReady
+        && database.getDefectMillis() < startMillis
+        && !truth.mayBeExempt(node)
         && !truth.hasFailure(startMillis, truth.endMillis, _ -> true)
         && truth.log.getStuckFaults().isEmpty();
   }

@@ -20,6 +20,28 @@ import org.junit.jupiter.api.Test;
 /** The times of the events that an agent reports late. */
 class NodeTimelineScenarioTest extends SweepScenario {
   @Test
+  void successorOfACoordinatorWithoutASampleDatesAnExitOnTheWorkersClock() {
+    startRun(DatabaseDefect.NONE);
+    runWhen(
+        () -> run.observer.countCommits(run.database) > 0,
+        () -> injector.injectFailure(Victim.HARNESS, FailureKind.CRASH, 0));
+    run.scheduleInPhase(RunPhase.RUNNING, 8_000, () -> run.database.getNode(2).exitProcess(139));
+    run.awaitEnd();
+    assertThat(run.readLog().getSamples()).isEmpty();
+    simulator.sleepMillis(15_000);
+    // The node's agent reports before the one that has the workload's time.
+    SimulatedAgent agent = fleet.listProcesses(SimulatedWorker.class).getFirst().machine.getAgent();
+    agent.hung = true;
+    simulator.scheduleAction(2_500, () -> agent.hung = false);
+
+    run.healRun();
+
+    assertThat(run.readLog().getNodeTimeline().listFailures().getFirst().elapsedMillis())
+        .as(simulator::formatTrace)
+        .isBetween(7_000L, 9_000L);
+  }
+
+  @Test
   void timeUntilAHealDoesNotShiftEarlierEvents() {
     FaultSpecification pause =
         new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)

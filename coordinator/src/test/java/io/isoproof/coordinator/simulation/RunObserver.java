@@ -66,6 +66,9 @@ final class RunObserver {
   /** When the seal that closed the worker streams was requested. Earlier records can be pending. */
   long sealRequestMillis = Long.MAX_VALUE;
 
+  /** Whether the latest coordinator started after the final stop, and so repeats no sweep. */
+  boolean isFinalStopInherited;
+
   long firstRecordMillis = -1;
 
   /** When each cluster first finished its sweep. */
@@ -94,7 +97,10 @@ final class RunObserver {
   /** The plan's times at which each worker process committed, on its own clock. */
   final Map<SimulatedWorker, TickSet> planCommitsByWorker = new HashMap<>();
 
-  /** When each fault last took effect on a machine that it had not given up as lost. */
+  /**
+   * When each fault last took effect on a machine that it had not given up as lost. A fault that
+   * suspends processes is complete once it is logged as effective.
+   */
   final Map<Long, Long> lastEffectMillisByFaultId = new HashMap<>();
 
   private final Map<SimulatedDatabase, Long> commitCountsByCluster = new HashMap<>();
@@ -198,6 +204,8 @@ final class RunObserver {
     }
     firstRecordMillis = firstRecordMillis < 0 ? logEndMillis : firstRecordMillis;
     hasFinalStopStarted |= record instanceof ControlRecord.FinalStopStarted;
+    isFinalStopInherited |=
+        hasFinalStopStarted && record instanceof ControlRecord.CoordinatorStarted;
     if (record instanceof FaultRecord fault
         && endsOnSomeNode(fault)
         && sweptClusters.contains(fault.specification().computeClusterIndex())
@@ -206,7 +214,8 @@ final class RunObserver {
     }
     if (record instanceof FaultRecord fault
         && fault.effective()
-        && fault.stuckParts().stream().anyMatch(FaultRecord.StuckPart::lost)) {
+        && (fault.specification().kind().suspendsProcess()
+            || fault.stuckParts().stream().anyMatch(FaultRecord.StuckPart::lost))) {
       confirmedFaultIds.add((long) fault.id());
     }
     if (record instanceof ClusterSwept sweep) {

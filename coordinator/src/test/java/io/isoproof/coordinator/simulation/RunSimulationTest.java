@@ -398,6 +398,27 @@ class RunSimulationTest {
     assertNoVariedViolation(4_377_605);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {4_517_298, 4_634_461})
+  void healAfterTheFinalStopKeepsAFailedSweep(long seed) {
+    assertNoVariedViolation(seed);
+  }
+
+  @Test
+  void rebootRightAfterADelayedExitIsNoInterruption() {
+    assertNoVariedViolation(4_614_831);
+  }
+
+  @Test
+  void confirmedRestartCountsAlthoughAHungAgentAppliesItsPartLater() {
+    assertNoVariedViolation(4_617_629);
+  }
+
+  @Test
+  void failedStartsOfANodeThatWasNeverReadyDoNotFailNodeExits() {
+    assertNoVariedViolation(4_625_339);
+  }
+
   @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {

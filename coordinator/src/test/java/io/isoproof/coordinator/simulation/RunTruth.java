@@ -210,8 +210,14 @@ final class RunTruth {
 
   /** Returns whether the harness is to blame if the node does not serve at the end of the run. */
   boolean isImpaired(Node node) {
+    return isImpaired(node, observer.attemptStartMillis);
+  }
+
+  private boolean isImpaired(Node node, long sinceMillis) {
     return hasLostDisk(node.machine())
-        || hasLateFailure(
+        || hasFailure(
+            sinceMillis - DETECTION_MILLIS,
+            endMillis,
             failure ->
                 failure.isLong()
                     && (failure.hidesAgent(node.machine())
@@ -224,6 +230,14 @@ final class RunTruth {
     return node.isDefective() && node.database().brokenMillis >= observer.attemptStartMillis;
   }
 
+  /** A heal after the start of the final stop keeps the result of the earlier sweep. */
+  private boolean mayMissLastSweep(Node node) {
+    long startMillis =
+        observer.isFinalStopInherited ? observer.workloadEndMillis : observer.attemptStartMillis;
+    return isImpaired(node, startMillis)
+        || (node.isDefective() && node.database().brokenMillis >= startMillis);
+  }
+
   /** Returns whether a sweep of the cluster can commit after the workload. */
   Certainty canCommit(SimulatedDatabase database) {
     if (database.hasOccurred(DatabaseDefect.HANGS)
@@ -234,8 +248,7 @@ final class RunTruth {
       return Certainty.NO;
     }
     return Certainty.of(
-        streamNodes(database).filter(node -> isImpaired(node) || isBroken(node)).count()
-                <= (database.nodeCount - 1) / 2
+        streamNodes(database).filter(this::mayMissLastSweep).count() <= (database.nodeCount - 1) / 2
             && !lacksRouteToOnlyNode(database)
             && (!healed
                 || (database.hasMarker()

@@ -55,6 +55,25 @@ class UnreadableKeyScenarioTest {
     return run.readLog().listSweeps().getLast();
   }
 
+  /** The silent node has reads in the task of each worker process, so both machines fail on it. */
+  @Test
+  void silentNodeDoesNotKeepAnotherMachineFromTryingAnUnreadableKey() {
+    SimulatedRun run =
+        new SimulatedRun(
+            fleet,
+            SimulatedRun.createConfiguration(
+                1, 30, 2, ScheduleOptions.NONE, 1, SimulatedRun.TestOptions.DEFAULT, 5),
+            DatabaseDefect.NODE_HANGS);
+    run.recentKeyCount = 2;
+    run.database.failsRead = (nodeIndex, key) -> nodeIndex == 1 && key == 0;
+
+    run.awaitEnd();
+
+    assertThat(run.readLog().listSweeps().getLast().nodes().get(1).status())
+        .as(simulator::formatTrace)
+        .isEqualTo(ClusterSwept.Status.FAILED);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "LOST_WRITE, 2, INVALID",
