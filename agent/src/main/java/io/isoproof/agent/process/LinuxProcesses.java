@@ -1,5 +1,6 @@
 package io.isoproof.agent.process;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.log.LogFollower;
@@ -31,6 +32,7 @@ public final class LinuxProcesses {
 
   private final RunDirectory runDirectory;
   private final Path stateDirectory;
+  private final PluginSettings settings;
   private final Network network;
   private final ClockOffsets clockOffsets;
   private final PendingRedactions pendingRedactions;
@@ -42,6 +44,7 @@ public final class LinuxProcesses {
 
   public LinuxProcesses(AgentConfiguration configuration, PluginSettings settings, Network network)
       throws IOException {
+    this.settings = settings;
     this.network = network;
     runDirectory = configuration.resolveRunDirectory(settings.getPublicAssignment().runId());
     stateDirectory = runDirectory.resolveAgentState(configuration.name());
@@ -74,7 +77,13 @@ public final class LinuxProcesses {
   }
 
   public List<ProcessRecord> readRecords() throws IOException {
-    return readRecordFiles(stateDirectory, ProcessRecord.class);
+    List<ProcessRecord> records = new ArrayList<>();
+    for (ObjectNode fields : readRecordFiles(stateDirectory, ObjectNode.class)) {
+      records.add(
+          ProcessRecordUpgrade.parseRecord(
+              fields, settings.getPublicAssignment().recorderAddresses()));
+    }
+    return records;
   }
 
   /**
