@@ -80,7 +80,10 @@ final class RunLauncher {
               namespacePrefix.isEmpty()
                   ? superviseRun(files, localOptions)
                   : superviseInNamespace(files, namespacePrefix, localOptions));
-      applyRetention(files);
+      // A fleet's checker writes the report on its own machine, which has no index.
+      if (applyRetention(files) || manifest.usesFleet()) {
+        refreshIndex(files);
+      }
     } finally {
       if (result != ExitCode.VALID) {
         OutputDirectories.recordExitCode(files.directory(), result);
@@ -90,14 +93,21 @@ final class RunLauncher {
     return exitCode.join();
   }
 
-  /** The run has its outcome, so a failure is only printed. */
-  private static void applyRetention(RunFiles files) {
+  /** Returns whether it may have deleted runs. The run has its outcome, so a failure is printed. */
+  private static boolean applyRetention(RunFiles files) {
     try {
-      if (new RunRetention(files, System.err::println).deleteExpiredRuns()) {
-        RunIndex.refreshParentIndex(files.directory());
-      }
+      return new RunRetention(files, System.err::println).deleteExpiredRuns();
     } catch (IOException | UncheckedIOException e) {
       System.err.println("isoproof: warning: cannot apply keep-runs: " + e);
+      return true;
+    }
+  }
+
+  private static void refreshIndex(RunFiles files) {
+    try {
+      RunIndex.refreshParentIndex(files.directory());
+    } catch (IOException | UncheckedIOException e) {
+      System.err.println("isoproof: warning: cannot update the index of runs: " + e);
     }
   }
 

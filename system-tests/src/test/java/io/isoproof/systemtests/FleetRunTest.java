@@ -6,6 +6,7 @@ import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.PortReservation;
 import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.report.html.RunIndex;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
@@ -113,6 +114,7 @@ class FleetRunTest {
   @ExtendedTest
   @Test
   void logPatternMatchesOnTheNodesOwnMachine() throws Exception {
+    Path index = Files.writeString(directory.resolve(RunIndex.FILE_NAME), RunIndex.GENERATOR);
     try (TestRun run = startRun("run", "--set=health.log-patterns=['PANIC: .* page']")) {
       run.awaitCommits();
       Path log =
@@ -126,6 +128,7 @@ class FleetRunTest {
           .contains("log-patterns failed: n1", "PANIC: torn page");
       assertThat(Files.readString(run.getDirectory().resolve("junit.xml")))
           .contains("failures=\"1\"");
+      assertThat(index).content().contains("run/report.html");
     }
   }
 
