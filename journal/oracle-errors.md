@@ -26,6 +26,8 @@ These seeds have a `ScheduleVariation`, and the oracle was wrong in each.
 | 4614831 | A node exits 143 ms before a reboot, which is not listed as its interruption | The node was down already | Nothing new: the rule took the exit's planned time instead of its true one |
 | 4617629 | One agent confirms its part of a `restart` under load, and a hung one applies its part after the sweep | A fault took effect if an agent confirmed it | Effects after a process fault is logged as effective do not date it |
 | 4625339 | A node reboots before its first readiness, and then fails every start. `node-exits` passes | Failed starts fail it only for a node that was once ready | That pass, if the node was never logged as up and never ready for 5 s |
+| 4835694 | After a reboot, a server exits at the end of a recovery of 40 s and recovers again: exit 4 | It did not answer for `timeouts.recovery` | That failure of `convergence`, if the node was not ready for about that long |
+| 4843255 | A random fault awaits a delayed recovery, and a fixed fault crashes its target meanwhile | A fixed fault causes no skip | The existing exemption, for a fixed fault before the effect and at most 2 s after the due time |
 
 Wrong guess: the partition of the coordinator seemed to cause the `unknown` of seed 216891. The outcome was decided before it.
 

@@ -30,6 +30,8 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
   /** The error of a time in a node's timeline. */
   private static final long TOLERANCE_MILLIS = 3_000;
 
+  private static final long MAX_EFFECT_DELAY_MILLIS = 2_000;
+
   void checkEvidence() {
     checkLostMachines();
     truth.nodes.forEach(this::checkTimeline);
@@ -440,14 +442,23 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             && truth.hasFailure(other -> !other.equals(failure) && truth.hitsRecorder(other)));
   }
 
-  private boolean hasFixedFaultNear(ScheduledFault fault, Set<TargetRole> roles) {
+  private boolean hasFixedFaultNear(
+      ScheduledFault fault, Long effectMillis, Set<TargetRole> roles) {
+    // A fault that awaits a delayed recovery can meet a later fixed fault.
+    long latestStartMillis =
+        Math.max(
+            fault.startMillis() + FaultLog.MAX_TOLERATED_LATENESS_MILLIS,
+            effectMillis == null
+                ? 0
+                : Math.min(
+                    effectMillis - toVirtualMillis(0),
+                    fault.startMillis() + MAX_EFFECT_DELAY_MILLIS));
     return truth.schedule.stream()
         .anyMatch(
             other ->
                 !other.skippable()
                     && roles.contains(other.specification().role())
-                    && other.startMillis()
-                        <= fault.startMillis() + FaultLog.MAX_TOLERATED_LATENESS_MILLIS
+                    && other.startMillis() <= latestStartMillis
                     && other.startMillis() + other.durationMillis() + RunTruth.DETECTION_MILLIS
                         >= fault.startMillis());
   }
@@ -476,7 +487,9 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
         || computeLatestStartMillis(fault) >= truth.observer.workloadEndMillis
         || hasFailureNear(fault, failure -> mayDelayFault(failure, fault, database))
         || hasFixedFaultNear(
-            fault, EnumSet.complementOf(EnumSet.of(TargetRole.CHECKER, TargetRole.WORKER)))
+            fault,
+            effectMillis,
+            EnumSet.complementOf(EnumSet.of(TargetRole.CHECKER, TargetRole.WORKER)))
         || truth.streamNodes(database).anyMatch(node -> truth.hasLostDisk(node.machine()))
         || lacksCoordinator(database, dueMillis - RunTruth.DETECTION_MILLIS, dueMillis)
         || run.isStoppedByUser()) {
@@ -494,7 +507,9 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
     if (!database.hasDefectOccurred() && !database.hasNodeExited) {
       require(hasRecovered || isSkipped, "fault %d is not skipped during a recovery", id);
       require(
-          isSkipped || run.failsPartitions || (isEffective && effectMillis - startMillis < 2_000),
+          isSkipped
+              || run.failsPartitions
+              || (isEffective && effectMillis - startMillis < MAX_EFFECT_DELAY_MILLIS),
           "fault %d of an undisturbed cluster is late, or has no effect",
           id);
     }

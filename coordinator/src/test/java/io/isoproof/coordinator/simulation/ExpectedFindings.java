@@ -501,15 +501,19 @@ record ExpectedFindings(RunTruth truth) {
         truth.log.getFaults().stream()
             .anyMatch(fault -> fault.specification().targets().contains(node.name()));
     if (!node.isDefective() || database.brokenMillis < 0) {
-      // A server that exits in its recovery begins it again, within the same timeouts.recovery.
-      boolean repeatsRecovery =
-          node.isDefective() && !database.restartExitMillis.isEmpty() && missesRecovery(node);
-      return Certainty.of(false, isTarget && (lacksQuorum || repeatsRecovery));
+      return Certainty.of(false, isTarget && (lacksQuorum || missesRecoveryAfterExit(node)));
     }
     return Certainty.of(
         database.isBrokenByFault
             && !truth.hasFailure(failure -> failure.hidesAgent(node.machine())),
         isTarget);
+  }
+
+  /** A server that exits in its recovery begins it again, within the same timeout. */
+  boolean missesRecoveryAfterExit(Node node) {
+    return node.isDefective()
+        && !node.database().restartExitMillis.isEmpty()
+        && missesRecovery(node);
   }
 
   /** Returns whether the node was not ready for about {@code timeouts.recovery}. */
@@ -617,6 +621,13 @@ record ExpectedFindings(RunTruth truth) {
         >= truth.run.configuration.timeouts().recovery().toMillis() - RunTruth.DETECTION_MILLIS;
   }
 
+  /** Returns whether the node exited in its recovery from a reboot, and so missed the timeout. */
+  boolean failsToServeAfterReboot(Node node) {
+    return !node.database().hasDefectOccurred()
+        && isRebooted(node)
+        && missesRecoveryAfterExit(node);
+  }
+
   private boolean isRebooted(Node node) {
     return truth.hasFailure(
         failure -> failure.cutsPower() && failure.machine().equals(node.machine()));
@@ -700,7 +711,11 @@ record ExpectedFindings(RunTruth truth) {
               || database.hasOccurred(DatabaseDefect.STALLED_REPLICA);
       // What a sweep saw before a heal stays in the log.
       boolean wasBroken = database.brokenMillis >= truth.observer.workloadEndMillis;
-      return Certainty.of(false, wasBroken || (hidesAppend && database.canReadDefectiveNode()));
+      return Certainty.of(
+          false,
+          wasBroken
+              || failsToServeAfterReboot(node)
+              || (hidesAppend && database.canReadDefectiveNode()));
     }
     if (isRepairedByReboot(node) && !hasDefectiveReads(node)) {
       // A sweep before the heal may have waited for longer.

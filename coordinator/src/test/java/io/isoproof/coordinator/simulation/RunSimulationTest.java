@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunSimulationTest {
   private static final int SCHEDULE_COUNT = Integer.getInteger("isoproof.runScheduleCount", 1_000);
@@ -417,6 +418,32 @@ class RunSimulationTest {
   @Test
   void failedStartsOfANodeThatWasNeverReadyDoNotFailNodeExits() {
     assertNoVariedViolation(4_625_339);
+  }
+
+  @Test
+  void rebootedNodeFailsConvergenceIfARepeatedRecoveryExceedsItsTimeout() {
+    assertNoVariedViolation(4_835_694);
+  }
+
+  @Test
+  void faultThatAwaitsARecoveryMayOverlapAFixedFault() {
+    assertNoVariedViolation(4_843_255);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the sweep misses a loss that its confirmation proves",
+      withExceptions = AssertionError.class)
+  void nodeThatLacksALostAppendIsNotDescribedAsComplete() {
+    assertNoVariedViolation(4_842_658);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the server exits before it is marked ready, and without a commit",
+      withExceptions = AssertionError.class)
+  void exitRightAfterAQuorumReturnsFailsNodeExits() {
+    assertNoVariedViolation(4_852_820);
   }
 
   @Test
