@@ -1,8 +1,9 @@
-# Two random schedules violate the oracle (open)
+# Random schedules violate the oracle (open)
 
-**Found by** a batch of the run simulator. Both causes are read from the traces, and no fix was tried.
+**Found by** a batch of the run simulator. The causes are read from the traces, and no fix was tried.
 
 | Seed | How it showed | Likely cause | Test in `RunSimulationTest`, expected to fail |
 |---|---|---|---|
 | 4842658 | A confirming transaction proves a `lost-write`, and the run exits with 1. But the sweep reports no loss, and describes the nodes with "lacks no append" | The sweep compares lengths, and an indeterminate append that no read had returned makes up for the lost one | `nodeThatLacksALostAppendIsNotDescribedAsComplete` |
 | 4852820 | A fault pauses a majority just after a node's restart. That node exits with code 0 when its quorum returns, and the run passes | The [known limit](BUG-exit-before-readiness-mark-passes.md) for an exit before the readiness mark. The model counts any successful check as that mark | `exitRightAfterAQuorumReturnsFailsNodeExits` |
+| 4857817 | Workers die 152 s into a run whose coordinator is cut off. Their last 7 s count for no window, although the counts are documented as recorded once a second | `ActivityTracker` counts once a second, but records only after 5% of the time so far, to bound the log. The error can only lower the coverage | `lastWindowCountsIfWorkersDieWithoutACoordinator` |

@@ -447,6 +447,14 @@ class RunSimulationTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a worker process records its counts only after 5% of its running time",
+      withExceptions = AssertionError.class)
+  void lastWindowCountsIfWorkersDieWithoutACoordinator() {
+    assertNoVariedViolation(4_857_817);
+  }
+
+  @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
       assertThat(recordTrace(seed)).as("seed %d", seed).isEqualTo(recordTrace(seed));
