@@ -11,4 +11,4 @@ The first coordinator had epoch 1 too. When the partition ended, it adopted the 
 
 **Cost.** With a standby or in a cell, a run whose planned recorder machines lose their majority before the first epoch exits with 2 after `timeouts.startup`. Spares used to start it.
 
-**Test.** `StaleFirstStartScenarioTest.coordinatorThatIsCutOffWithASpareMovesNoRecorder`. With real processes, one run each: exit code 2 before, and 0 with every call in the history after. The tester's two failing cases, with either coordinator cut off, then got their correct verdicts too.
+**Test.** `StaleFirstStartScenarioTest.coordinatorThatIsCutOffWithASpareMovesNoRecorder`. With real processes, one run each: exit code 2 before, and 0 with every call in the history after. The tester's two failing cases, with either coordinator cut off, then got their correct verdicts too. So did a third, in which a restarted coordinator reached only new agents during the workload.

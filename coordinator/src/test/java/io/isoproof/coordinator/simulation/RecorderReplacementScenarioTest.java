@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recorders that stop answering, in a simulated fleet run of 120 s with a standby. */
 class RecorderReplacementScenarioTest {
@@ -230,6 +231,23 @@ class RecorderReplacementScenarioTest {
     awaitValidOutcome(run);
 
     assertThat(run.readLog().getRecorderReplacements()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the workers are stopped on a status that precedes the failures",
+      withExceptions = AssertionError.class)
+  void lostRecorderMovesIfAPeerRebootsAsTheSealBegins() {
+    SimulatedRun run = startRun(1);
+    FailureInjector injector = new FailureInjector(run);
+    fleet.getMachine("node-3").beforeStopRequest =
+        () -> {
+          injector.injectMachineFailure(
+              fleet.getMachine("recorder-1"), FailureKind.CRASH, FailureInjector.PERMANENT);
+          injector.injectMachineFailure(fleet.getMachine("recorder-2"), FailureKind.CRASH, 1_000);
+        };
+
+    awaitValidOutcome(run);
   }
 
   /** Makes {@code recorder} reply with a new incarnation, which one failed write starts. */
