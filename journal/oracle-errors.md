@@ -28,6 +28,9 @@ These seeds have a `ScheduleVariation`, and the oracle was wrong in each.
 | 4625339 | A node reboots before its first readiness, and then fails every start. `node-exits` passes | Failed starts fail it only for a node that was once ready | That pass, if the node was never logged as up and never ready for 5 s |
 | 4835694 | After a reboot, a server exits at the end of a recovery of 40 s and recovers again: exit 4 | It did not answer for `timeouts.recovery` | That failure of `convergence`, if the node was not ready for about that long |
 | 4843255 | A random fault awaits a delayed recovery, and a fixed fault crashes its target meanwhile | A fixed fault causes no skip | The existing exemption, for a fixed fault before the effect and at most 2 s after the due time |
+| 4872005, 4880471 | A window with 3 to 5 counted commits does not count | It needs one for each second | A window must count only if it has that many, 1.2 s inside its ends |
+| 4875334 | A worker's agent is cut off during the start, and a cluster's first fault is skipped | That cluster was still starting | An absent worker agent delays a start like a node's agent, until the cluster's first transaction |
+| 4883560 | A successor inherits an applied fault whose agent it cannot reach, and skips later ones | That fault is in step 5 again | The exemption for a repeated heal, for any inherited fault that is not healed |
 
 Wrong guess: the partition of the coordinator seemed to cause the `unknown` of seed 216891. The outcome was decided before it.
 

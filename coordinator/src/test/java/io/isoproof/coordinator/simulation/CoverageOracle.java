@@ -78,18 +78,23 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
       require(windowMillis >= 4_000 && windowMillis < 8_000, "a window has %d ms", windowMillis);
       require(
           coverage.committingWindowCount()
-                  <= countWindows(database, windowMillis, ExpectedCoverage.TOLERANCE_MILLIS)
+                  <= countWindows(database, windowMillis, ExpectedCoverage.TOLERANCE_MILLIS, 1)
               && coverage.committingWindowCount() >= countSteadyWindows(database, windowMillis)
               && (!truth.failures.isEmpty()
                   || coverage.committingWindowCount()
-                      >= countWindows(database, windowMillis, -1_200)),
+                      >= countWindows(
+                          database, windowMillis, -1_200, Math.ceilDiv(windowMillis, 1_000))),
           "other windows have commits than in %s",
           coverage);
     }
   }
 
-  /** Counts the windows with a commit, if each is {@code marginMillis} longer at both ends. */
-  private long countWindows(SimulatedDatabase database, long windowMillis, long marginMillis) {
+  /**
+   * Counts the windows with {@code minCommitCount} commits, if each is {@code marginMillis} longer
+   * at both ends.
+   */
+  private long countWindows(
+      SimulatedDatabase database, long windowMillis, long marginMillis, long minCommitCount) {
     RunObserver.ClusterSamples samples = truth.observer.getSamples(database);
     TickSet commits = run.hasClockPaused ? samples.planCommits() : samples.commits();
     long startMillis = run.hasClockPaused ? 0 : run.getStartMillis(RunPhase.RUNNING);
@@ -97,7 +102,10 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         .map(index -> startMillis + index * windowMillis)
         .filter(
             millis ->
-                commits.containsAny(millis - marginMillis, millis + windowMillis + marginMillis))
+                commits.measureMillis(millis - marginMillis, millis + windowMillis + marginMillis)
+                        / SimulatedFleet.TICK_MILLIS
+                        * run.transactionWeight
+                    >= minCommitCount)
         .count();
   }
 

@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static io.isoproof.coordinator.simulation.Invariants.require;
 
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.fault.FaultLog;
 import io.isoproof.coordinator.run.ReadinessMonitor;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Compares what a finished run's log says about machines, nodes and faults with the truth. */
 record EvidenceOracle(SimulatedRun run, RunTruth truth) {
@@ -325,9 +327,10 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
 
   private boolean awaitsAgentToStart(SimulatedDatabase database, long dueMillis) {
     return !truth.observer.getSamples(database).load().containsAny(0, dueMillis)
-        && truth
-            .streamNodes(database)
-            .map(node -> truth.observer.getSamples(node.machine()).agentAway())
+        && Stream.concat(
+                truth.streamNodes(database).map(Node::machine),
+                run.fleet.machines.stream().filter(machine -> machine.roles.contains(Role.WORKER)))
+            .map(machine -> truth.observer.getSamples(machine).agentAway())
             .anyMatch(away -> away.containsAny(dueMillis - RunTruth.DETECTION_MILLIS, dueMillis));
   }
 
@@ -377,8 +380,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
   }
 
   /**
-   * Returns whether a successor inherited the fault as stuck, and had not healed it at {@code
-   * skip}.
+   * Returns whether a successor inherited the open fault, and had not healed it at {@code skip}.
    */
   private boolean isInheritedAndUnhealed(int faultId, FaultSkipped skip) {
     List<ControlRecord> records = run.recorders.getRecords();
@@ -390,7 +392,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
       }
       if (record instanceof ControlRecord.CoordinatorStarted start
           && start.faults().stream()
-              .anyMatch(fault -> fault.id() == faultId && fault.state() == FaultState.STUCK)) {
+              .anyMatch(fault -> fault.id() == faultId && fault.state() != FaultState.HEALED)) {
         return true;
       }
     }

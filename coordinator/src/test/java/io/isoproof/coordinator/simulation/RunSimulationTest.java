@@ -454,6 +454,22 @@ class RunSimulationTest {
     assertNoVariedViolation(4_857_817);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {4_872_005, 4_880_471})
+  void windowWithLessThanOneCommitPerSecondDoesNotCount(long seed) {
+    assertNoVariedViolation(seed);
+  }
+
+  @Test
+  void faultIsSkippedWhileAnAbsentWorkerAgentDelaysTheClustersStart() {
+    assertNoVariedViolation(4_875_334);
+  }
+
+  @Test
+  void faultIsSkippedWhileASuccessorRepeatsTheHealOfAnAppliedFault() {
+    assertNoVariedViolation(4_883_560);
+  }
+
   @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
