@@ -4,9 +4,12 @@ import io.isoproof.api.Cluster;
 import io.isoproof.databases.common.CommonOptions;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,10 +35,26 @@ final class ProgramPool implements AutoCloseable {
     maxUserCount = CommonOptions.getInteger(cluster, ExternalPlugin.WORKERS_PER_PROGRAM, 1);
   }
 
-  /** Returns when enough programs for {@code userCount} users are initialized. */
+  /**
+   * Starts enough programs for {@code userCount} users. Returns when one is initialized or all have
+   * failed, so that a slow program delays only its own users.
+   */
   void startPrograms(int userCount) throws IOException, InterruptedException {
+    List<Callable<ClientProgram>> initializations = new ArrayList<>();
     for (ClientProgram program : launchPrograms(userCount)) {
-      program.awaitInitialization();
+      initializations.add(
+          () -> {
+            program.awaitInitialization();
+            return program;
+          });
+    }
+    if (initializations.isEmpty()) {
+      return;
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      executor.invokeAny(initializations);
+    } catch (ExecutionException e) {
+      throw new IOException("no client program has initialized", e);
     }
   }
 

@@ -81,11 +81,31 @@ class ExternalPluginTest {
 
     database.loadDriver(3);
 
+    for (int attempt = 0; attempt < 3_000 && Files.readAllLines(pidFile).size() < 2; attempt++) {
+      Thread.sleep(10);
+    }
     List<String> pids = Files.readAllLines(pidFile);
     assertThat(pids).hasSize(2);
     for (int index = 0; index < 3; index++) {
       assertThat(pids).contains(Long.toString(readProcessId(openClient(LONG_TIMEOUT), 2)));
     }
+  }
+
+  @Test
+  void loadDriverReturnsWhileOneProgramIsStillStarting(@TempDir Path directory) throws Exception {
+    openDatabase(
+        Map.of(
+            "workers-per-program",
+            "1",
+            "client-command",
+            "mkdir %s/lock && exec cat 3>&1 >/dev/null; exec python3 src/test/resources/faulty_program.py"
+                .formatted(directory)));
+    long startNanos = System.nanoTime();
+
+    database.loadDriver(2);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isLessThan(ClientProgram.ADMINISTRATION_TIMEOUT.dividedBy(2));
   }
 
   @Test
