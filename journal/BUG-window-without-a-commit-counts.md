@@ -6,8 +6,10 @@
 
 **Cause.** A report covers a second, and counted for each window that this second overlaps.
 
-**Fix.** A window does not count if the commit spans show that it has no commit.
+**Fix.** A window does not count if the commit spans show that it has no commit. While a worker process is dead or has not committed yet, the spans are incomplete. A report within 2 s of another process's span may then be due to that span, so it is no evidence.
 
-**Cost.** None. The error of a second remains where the spans are incomplete: a worker process is dead, or has not committed yet. `PartialFaultScenarioTest.pauseThatAnAgentRestartEndsExcusesNoLaterOutage` has such a process, so its recovery comes 1.7 s after the window's end. At 0.2 s, that run still passes.
+**Cost.** A window does not count if its only commits are within 2 s of such a span, and their process is killed before it records them.
 
-**Test.** `CheckOutcomeTest.windowAfterTheLastCommitDoesNotCount`.
+**What remains.** Commits that a killed process has not recorded are known only from its reports, so they can cover a window that they miss by about 1 s.
+
+**Test.** `CheckOutcomeTest.windowAfterTheLastCommitDoesNotCount` and `windowAfterTheLastCommitDoesNotCountIfAProcessIsDead`, and `PartialFaultScenarioTest.pauseThatAnAgentRestartEndsExcusesNoLaterOutage`, whose recovery comes 0.2 s after a window's end.

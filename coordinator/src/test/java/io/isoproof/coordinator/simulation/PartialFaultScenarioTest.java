@@ -177,8 +177,7 @@ class PartialFaultScenarioTest {
     startRun(createFault(1, 31, FaultKind.PAUSE, TargetSelector.NAMED, "n1"));
     crashAgent("node-1", 2_500);
     scheduleAt(7_000, () -> setNodesBroken(true));
-    // The third window ends at 45.8 s, and workers count their commits once a second.
-    scheduleAt(47_500, () -> setNodesBroken(false));
+    scheduleAt(46_000, () -> setNodesBroken(false));
 
     FaultRecord fault = awaitFirstFault(RunOutcome.Kind.UNKNOWN);
     assertThat(fault.effective()).isTrue();

@@ -73,8 +73,7 @@ public record Coverage(
     CoverageWindows.Windows windows = CoverageWindows.listWindows(workload);
     double minAppendCount =
         computeMinAppendRate(workload.configuration()) * windows.unexcusedMillis() / 1_000;
-    IntervalSet outages = new IntervalSet();
-    outages.addIntervals(timeline.listExactOutages(workload.countProcesses()));
+    IntervalSet outages = timeline.findTimesWithoutCommits(workload.countProcesses());
     return new Coverage(
         windows.intervals().size(),
         windows.intervals().stream()

@@ -129,8 +129,16 @@ final class WorkloadTimeline {
   }
 
   /** Returns the times without a commit, as exactly as {@link CommitTimes} knows them. */
-  List<Interval> listExactOutages(int processCount) {
+  private List<Interval> listExactOutages(int processCount) {
     return commitTimes.listOutages(listOutages(), processCount, workloadMillis);
+  }
+
+  /** Returns the times without evidence of a commit. */
+  IntervalSet findTimesWithoutCommits(int processCount) {
+    IntervalSet times = new IntervalSet();
+    times.addIntervals(listExactOutages(processCount));
+    times.addIntervals(commitTimes.listSpanMargins(workloadMillis));
+    return times;
   }
 
   private void addActivity(WorkerActivity activity) {

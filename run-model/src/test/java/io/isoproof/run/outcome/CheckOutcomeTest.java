@@ -731,6 +731,17 @@ class CheckOutcomeTest {
     assertThat(decideOutcome(run, Verdict.VALID).kind().getExitCode()).isEqualTo(expectedExitCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10900, 2", "11100, 0"})
+  void windowAfterTheLastCommitDoesNotCountIfAProcessIsDead(
+      long lastCommitMillis, int expectedExitCode) {
+    LoggedRun run = new LoggedRun("faults=none", "workload.processes=2", "duration=22s");
+    run.appendsCommit = second -> second <= 11;
+    run.listCommitSpans = _ -> List.of(new WorkerActivity.Span(0, lastCommitMillis));
+
+    assertThat(decideOutcome(run, Verdict.VALID).kind().getExitCode()).isEqualTo(expectedExitCode);
+  }
+
   @Test
   void reportWithTheFirstCommitIsNoOutage() {
     LoggedRun run = new LoggedRun("faults=none", "workload.processes=1", "health.max-outage=2s");
