@@ -27,11 +27,22 @@ public sealed interface CoordinatorRequest extends Request<Void> {
    * line. Output lines are in order, and are sent again if a report fails.
    *
    * @param clockMillis the clock of {@link ProcessEvent#id}, read after {@code status}
+   * @param previousReplyMillis the same clock when the previous report on this connection was
+   *     answered, or null if it was not
    */
   record Report(
       AgentStatus status,
       List<WorkerStatus> workerStatuses,
       List<JsonNode> checkerOutput,
-      long clockMillis)
-      implements CoordinatorRequest {}
+      long clockMillis,
+      @Nullable Long previousReplyMillis)
+      implements CoordinatorRequest {
+    public Report(
+        AgentStatus status,
+        List<WorkerStatus> workerStatuses,
+        List<JsonNode> checkerOutput,
+        long clockMillis) {
+      this(status, workerStatuses, checkerOutput, clockMillis, null);
+    }
+  }
 }

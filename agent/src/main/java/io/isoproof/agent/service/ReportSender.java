@@ -42,6 +42,9 @@ final class ReportSender {
   /** Completes when the report in flight is answered, fails or is abandoned. */
   private @Nullable CompletableFuture<Boolean> pendingDelivery;
 
+  /** When {@link #coordinator} answered the last report, or null if it did not. */
+  private @Nullable Long lastReplyMillis;
+
   private long nextReportMillis;
   private boolean stopped;
 
@@ -55,6 +58,7 @@ final class ReportSender {
     intervalSeconds = newIntervalSeconds;
     if (!link.equals(coordinator)) {
       coordinator = link;
+      lastReplyMillis = null;
       if (pendingDelivery != null) {
         pendingDelivery.complete(false);
       }
@@ -124,12 +128,16 @@ final class ReportSender {
       nextReportMillis = nowMillis + TimeUnit.SECONDS.toMillis(intervalSeconds);
       CompletableFuture<Boolean> delivery = new CompletableFuture<>();
       pendingDelivery = delivery;
-      host.executeTask(() -> sendReport(link, delivery));
+      Long previousReplyMillis = lastReplyMillis;
+      host.executeTask(() -> sendReport(link, delivery, previousReplyMillis));
     }
   }
 
   /** Takes the lines after the status, so an exit never precedes the process's last line. */
-  private void sendReport(CoordinatorLink link, CompletableFuture<Boolean> delivery) {
+  private void sendReport(
+      CoordinatorLink link,
+      CompletableFuture<Boolean> delivery,
+      @Nullable Long previousReplyMillis) {
     List<WorkerStatus> sentStatuses = new ArrayList<>();
     List<JsonNode> sentOutput = new ArrayList<>();
     try {
@@ -137,7 +145,9 @@ final class ReportSender {
       workerStatuses.drainTo(sentStatuses);
       checkerOutput.drainTo(sentOutput);
       var _ =
-          link.sendReport(new Report(status, sentStatuses, sentOutput, host.getClockMillis()))
+          link.sendReport(
+                  new Report(
+                      status, sentStatuses, sentOutput, host.getClockMillis(), previousReplyMillis))
               .whenComplete((_, error) -> delivery.complete(error == null));
     } catch (RuntimeException e) {
       LOGGER.error("Cannot create a report", e);
@@ -150,11 +160,12 @@ final class ReportSender {
                 sentStatuses.reversed().forEach(workerStatuses::addFirst);
                 sentOutput.reversed().forEach(checkerOutput::addFirst);
               }
-              finishReport();
+              finishReport(link, delivered);
             });
   }
 
-  private synchronized void finishReport() {
+  private synchronized void finishReport(CoordinatorLink link, boolean delivered) {
+    lastReplyMillis = delivered && link.equals(coordinator) ? host.getClockMillis() : null;
     pendingDelivery = null;
     sendDueReport();
   }

@@ -35,7 +35,12 @@ final class FailedStartReviewer {
   /** How long after an exit a silent worker process is awaited, in a small fleet. */
   private static final long STATUS_TIMEOUT_MILLIS = 4_000;
 
-  private record Exit(long eventId, long exitMillis, long previousExitMillis, boolean unchecked) {}
+  private record Exit(
+      long eventId,
+      long exitMillis,
+      long minExitMillis,
+      long previousExitMillis,
+      boolean unchecked) {}
 
   private final NodeCommitTracker commits;
   private final long coordinatorStartMillis;
@@ -66,19 +71,25 @@ final class FailedStartReviewer {
    * Returns empty while statuses of worker processes or reports of the agent are awaited.
    *
    * @param offsetMillis the coordinator's clock minus that of {@code event}
+   * @param uncertaintyMillis by how much {@code offsetMillis} may be too high
    * @param reportDelayMillis how much longer than in a small fleet a status may take
    */
   Optional<Progress> reviewExit(
-      String node, ProcessEvent event, long offsetMillis, long nowMillis, long reportDelayMillis) {
+      String node,
+      ProcessEvent event,
+      long offsetMillis,
+      long uncertaintyMillis,
+      long nowMillis,
+      long reportDelayMillis) {
     Exit exit = pendingExitsByNode.get(node);
     if (exit == null || exit.eventId() != event.id()) {
-      exit = createExit(node, event, offsetMillis, nowMillis);
+      exit = createExit(node, event, offsetMillis, uncertaintyMillis, nowMillis);
       pendingExitsByNode.put(node, exit);
     }
     Downtime downtime =
         commits
             .findDowntime(node, event.id())
-            .orElse(new Downtime(event.id(), exit.exitMillis(), false));
+            .orElse(new Downtime(event.id(), exit.minExitMillis(), false));
     // No other incarnation ran in this range.
     if (commits.hasCommit(
         node,
@@ -97,7 +108,8 @@ final class FailedStartReviewer {
     return Optional.of(exit.unchecked() ? Progress.UNCHECKED : Progress.STARTING);
   }
 
-  private Exit createExit(String node, ProcessEvent event, long offsetMillis, long nowMillis) {
+  private Exit createExit(
+      String node, ProcessEvent event, long offsetMillis, long uncertaintyMillis, long nowMillis) {
     // An event from before a reboot can have a later time than the present.
     long exitMillis = Math.min(nowMillis, event.id() + offsetMillis);
     long openMillis = event.id() - requireNonNullElse(event.portClosedMillis(), event.id());
@@ -108,6 +120,7 @@ final class FailedStartReviewer {
     return new Exit(
         event.id(),
         exitMillis,
+        exitMillis - uncertaintyMillis,
         exitMillis - (event.id() - requireNonNullElse(event.previousExitMillis(), event.id())),
         !event.timeKnown() || (wasBlocked && openMillis >= MIN_OPEN_MILLIS));
   }

@@ -34,11 +34,12 @@ public final class NodeCommitTracker {
   /** Must get every report: after a takeover, the first ones have the undelivered statuses. */
   public void processReport(AgentSession agent, CoordinatorRequest.Report report, long nowMillis) {
     long offsetMillis = nowMillis - report.clockMillis() - agent.getReportAgeMillis();
-    report.workerStatuses().forEach(status -> addStatus(status, offsetMillis));
+    long minOffsetMillis = offsetMillis - agent.getReportUncertaintyMillis();
+    report.workerStatuses().forEach(status -> addStatus(status, minOffsetMillis, offsetMillis));
     report
         .status()
         .processes()
-        .forEach(process -> updateDowntime(process, report.clockMillis() + offsetMillis));
+        .forEach(process -> updateDowntime(process, report.clockMillis() + minOffsetMillis));
   }
 
   private void updateDowntime(ProcessStatus process, long reportMillis) {
@@ -57,9 +58,10 @@ public final class NodeCommitTracker {
         .filter(downtime -> downtime.eventId() == eventId);
   }
 
-  /** {@code offsetMillis} is the coordinator's clock minus that of the worker's machine. */
-  private void addStatus(WorkerStatus status, long offsetMillis) {
-    statusMillisByStream.merge(status.streamId(), status.clockMillis() + offsetMillis, Math::max);
+  /** The offsets are the bounds of the coordinator's clock minus that of the worker's machine. */
+  private void addStatus(WorkerStatus status, long minOffsetMillis, long maxOffsetMillis) {
+    statusMillisByStream.merge(
+        status.streamId(), status.clockMillis() + minOffsetMillis, Math::max);
     for (NodeCommits commits : status.nodeCommits()) {
       Source source = new Source(status.streamId(), commits.node());
       // A delayed repetition would date a commit later than it was.
@@ -69,8 +71,8 @@ public final class NodeCommitTracker {
       startMillisBySource.put(source, commits.lastStartMillis());
       NavigableMap<Long, Long> endByStart = getEndMillisByStart(commits.node());
       endByStart.merge(
-          commits.lastStartMillis() + offsetMillis,
-          commits.lastEndMillis() + offsetMillis,
+          commits.lastStartMillis() + minOffsetMillis,
+          commits.lastEndMillis() + maxOffsetMillis,
           Math::min);
       endByStart.headMap(endByStart.lastKey() - RETENTION_MILLIS).clear();
     }

@@ -240,6 +240,7 @@ final class NodeObserver {
         observation.node,
         event,
         nowMillis - agentMillis,
+        agent.getReportUncertaintyMillis(),
         nowMillis,
         context.fleet().getReportDelayMillis());
   }

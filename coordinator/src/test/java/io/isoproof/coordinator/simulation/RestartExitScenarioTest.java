@@ -150,6 +150,39 @@ class RestartExitScenarioTest extends SweepScenario {
     awaitExit(Kind.VALID, "was starting");
   }
 
+  @ParameterizedTest
+  @CsvSource({"400, false", "1200, false", "1200, true"})
+  void slowReportsDoNotAttributeAnEarlierCommitToAFailedStart(
+      int delayMillis, boolean hasTakeover) {
+    startCrash(DatabaseDefect.NONE, RestartExit.BEFORE_LISTENING);
+    delayWorkerReports(delayMillis);
+    if (hasTakeover) {
+      run.scheduleInPhase(RunPhase.RUNNING, 5_100, this::crashCoordinator);
+    }
+
+    awaitExit(Kind.VALID, "was starting");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 1_200})
+  void exitAfterACommitFailsDespiteSlowReports(int delayMillis) {
+    startCrash(DatabaseDefect.NODE_EXIT, RestartExit.AT_FIRST_COMMIT);
+    run.database.recoveryMillis = 4_500; // The exit precedes the readiness mark.
+    delayWorkerReports(delayMillis);
+
+    awaitExit(Kind.UNHEALTHY, "committed a transaction after its restart");
+  }
+
+  private void delayWorkerReports(int delayMillis) {
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        0,
+        () ->
+            fleet
+                .listProcesses(SimulatedWorker.class)
+                .forEach(worker -> worker.machine.reportDelayMillis = delayMillis));
+  }
+
   @Test
   void exitOfAListeningServerInAClientsPartitionIsNotChecked() {
     startCrash(DatabaseDefect.NONE, RestartExit.WHILE_LISTENING, createClientsPartition(10_000));
