@@ -1,15 +1,24 @@
 package io.isoproof.agent.process;
 
+import io.isoproof.agent.os.ExitCodeReader;
 import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.service.ProcessControl.ListenerState;
+import java.io.IOException;
+import java.lang.ref.Cleaner;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
 /** Follows the members of one incarnation that listen on its node's port. Not thread-safe. */
 final class ListenerWatcher {
+  /** The codes of a server that its script has stopped: 0, and 128 plus SIGTERM. */
+  private static final Set<Integer> CLEAN_EXIT_CODES = Set.of(0, 143);
+
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  private final ExitCodeReader exitCodes = new ExitCodeReader();
   private final ProcessTree tree;
   private final int port;
   private Set<String> knownSockets = Set.of();
@@ -18,9 +27,13 @@ final class ListenerWatcher {
   ListenerWatcher(ProcessTree tree, int port) {
     this.tree = tree;
     this.port = port;
+    CLEANER.register(this, exitCodes::close);
   }
 
-  /** A server that opens its port again, or passes its socket to a daemon, is not replaced. */
+  /**
+   * A server that opens its port again, passes its socket to a daemon, or is known to have stopped
+   * cleanly, is not replaced.
+   */
   ListenerState pollState() {
     ListeningSockets sockets =
         ListeningSockets.findTcpSockets(tree.pid(), candidate -> candidate == port);
@@ -37,9 +50,21 @@ final class ListenerWatcher {
     boolean isReplaced =
         !owners.isEmpty()
             && owners.stream().noneMatch(ProcessEntry::isAlive)
-            && Collections.disjoint(knownSockets, sockets.linkTargets());
+            && Collections.disjoint(knownSockets, sockets.linkTargets())
+            && !haveOwnersStoppedCleanly();
     knownSockets = sockets.linkTargets();
     owners = newOwners;
+    exitCodes.close();
+    exitCodes.watchProcesses(owners);
     return isReplaced ? ListenerState.REPLACED : ListenerState.LISTENING;
+  }
+
+  private boolean haveOwnersStoppedCleanly() {
+    try {
+      List<Integer> codes = exitCodes.readExitCodes(owners);
+      return codes.size() == owners.size() && CLEAN_EXIT_CODES.containsAll(codes);
+    } catch (IOException _) {
+      return false;
+    }
   }
 }

@@ -34,7 +34,7 @@ public interface ProcessControl {
   enum ListenerState {
     ABSENT,
     LISTENING,
-    /** The earlier server has exited, and another one listens. */
+    /** The earlier server has exited, not cleanly as far as is known, and another one listens. */
     REPLACED
   }
 

@@ -170,6 +170,24 @@ class DaemonMembershipTest {
     verifyKillReachesDaemon(service);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a wrapper that gives its server a process group counts as a manager",
+      withExceptions = AssertionError.class)
+  void killReachesALaterDaemonOfAWrapperThatCallsSetsid() throws IOException {
+    Files.writeString(
+        directory.resolve("wrapper.sh"),
+        """
+        setsid sh -c 'echo $$ > pid; exec sleep 600' &
+        until test -e identified; do sleep 0.01; done
+        %s wait
+        """
+            .formatted(DAEMON_SCRIPT.formatted("env")));
+    ProcessTree service = startService("sh wrapper.sh &");
+    Files.createFile(directory.resolve("identified"));
+    verifyKillReachesDaemon(service);
+  }
+
   /** The agent dies during the start command, and the disk has accepted no write since before. */
   @Test
   @ExpectedToFail(

@@ -31,10 +31,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an agent journals about real node processes, and which nodes it refuses to start. */
 @ExtendWith(EnvironmentExtension.class)
@@ -153,6 +155,31 @@ class NodeJournalTest {
 
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void temporaryServerThatStopsCleanlyIsNoFailedStart(
+      Environment environment, @TempDir Path directory) throws Exception {
+    assumeTrue(ExitCodeReader.isSupportedByKernel());
+    try (AgentFixture agent =
+        startWithWrapper(environment, directory, "while :; do SERVER; done")) {
+      agent.startRun(RUN_ID, 1, Map.of());
+      agent.markReady("n1");
+      agent.applyFault(1, new Fault.Crash(N1));
+      agent.healFault(1);
+      agent.awaitNode("n1");
+      Thread.sleep(Duration.ofSeconds(2)); // That server outlasts many supervision rounds.
+      ProcessHandle server = ProcessHandle.of(findServer(agent).pid()).orElseThrow();
+      server.destroy();
+      server.onExit().get();
+      agent.awaitNode("n1");
+      agent.markReady("n1");
+
+      assertThat(agent.getProcess("n1").events())
+          .extracting(ProcessEvent::kind)
+          .containsExactly(Kind.READY, Kind.HELD, Kind.READY);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void failedStartCommandIsAFailedStartOnlyIfItsServerHasExited(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = new AgentFixture(environment, directory, Map.of())) {
@@ -175,6 +202,34 @@ class NodeJournalTest {
             .extracting(ProcessEvent::kind)
             .isEqualTo(killsServer ? List.of(Kind.START_FAILED) : List.of());
       }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the port is not polled during a start command",
+      withExceptions = AssertionError.class)
+  void serverThatAStartCommandReplacesIsAFailedStart(@TempDir Path directory) throws Exception {
+    try (AgentFixture agent =
+        new AgentFixture(Environment.LOCAL_WITHOUT_ROOT_OR_NFT, directory, Map.of())) {
+      agent.startRun(RUN_ID, 1, Map.of("style", "service"));
+      agent.markReady("n1");
+      agent.applyFault(1, new Fault.Crash(N1));
+      Files.createFile(agent.resolveRunFile("retry"));
+      Path holdFile = Files.createFile(agent.resolveRunFile("hold"));
+      var heal = new FutureTask<>(() -> agent.call(new AgentRequest.HealFault(1)));
+      Thread.ofPlatform().daemon().start(heal);
+      agent.awaitNode("n1");
+      Thread.sleep(Duration.ofSeconds(1)); // That server outlasts several poll intervals.
+      killProcess(findServer(agent).pid());
+      Files.delete(holdFile);
+      heal.get();
+      agent.awaitNode("n1");
+      agent.markReady("n1");
+
+      assertThat(agent.listExits("n1"))
+          .extracting(ProcessEvent::kind)
+          .containsExactly(Kind.START_FAILED);
     }
   }
 

@@ -112,8 +112,10 @@ public final class ProbePlugin implements DatabasePlugin {
         program = "env -u ISOPROOF_PROCESS prlimit --locks=unlimited: " + program;
       }
       if (cluster.getOption("style").endsWith("service")) {
+        String launch = program + "  & echo $! > pid;  ";
+        String retry = " && if test -e ../../retry; then " + launch + "fi";
         return new NodeCommand.Service(
-            List.of("sh", "-c", program + "  & echo $! > pid;  " + START_BARRIER),
+            List.of("sh", "-c", launch + START_BARRIER + retry),
             List.of("sh", "-c", "kill $(cat pid)"),
             List.of("cat", "pid"),
             List.of());
