@@ -33,10 +33,15 @@ record HistoryFetch(
   /** Exceeds twice the longest interval at which an agent dials. */
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(3);
 
-  /** The directory of recorder {@code name} on {@code agent}. */
-  private record RemoteCopy(String name, String agent) {
+  /**
+   * The directory of recorder {@code name} on {@code agent}.
+   *
+   * @param isInPlacement if false, the recorder may have been replaced there, so that the directory
+   *     lacks batches that its replacement acknowledged
+   */
+  private record RemoteCopy(String name, String agent, boolean isInPlacement) {
     RemoteCopy(Placement.Location recorder) {
-      this(recorder.name(), recorder.agent());
+      this(recorder.name(), recorder.agent(), /* isInPlacement= */ true);
     }
 
     String formatPath() {
@@ -107,7 +112,7 @@ record HistoryFetch(
           List<RunFile> files =
               reply.state() == Future.State.SUCCESS ? reply.resultNow() : List.of();
           for (Placement.Location recorder : recorders) {
-            RemoteCopy copy = new RemoteCopy(recorder.name(), agent);
+            RemoteCopy copy = new RemoteCopy(recorder.name(), agent, /* isInPlacement= */ false);
             if (!agent.equals(recorder.agent())
                 && files.stream()
                     .anyMatch(file -> file.path().startsWith(copy.formatPath() + "/"))) {
@@ -148,7 +153,7 @@ record HistoryFetch(
         copy.installFiles(false);
         throw e;
       }
-      copy.installFiles(true);
+      copy.installFiles(recorder.isInPlacement());
       if (byteCount == 0) {
         throw new IOException("the agent no longer has its files");
       }

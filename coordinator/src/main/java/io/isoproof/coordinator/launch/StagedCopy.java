@@ -31,11 +31,12 @@ record StagedCopy(Path runDirectory, String runId, String recorderName) {
   /**
    * Moves the files that have arrived into the run directory.
    *
-   * @param transferFinished whether all of the recorder's files have arrived
+   * @param countsTowardMajority whether they are known to hold every batch that the recorder
+   *     acknowledged
    */
-  void installFiles(boolean transferFinished) throws IOException {
+  void installFiles(boolean countsTowardMajority) throws IOException {
     Path staged = resolveStagedCopy();
-    if (!transferFinished) {
+    if (!countsTowardMajority) {
       // With this file, readers would take the directory for all that its recorder acknowledged.
       Files.deleteIfExists(staged.resolve(RunLayout.MEMBERSHIP_FILE));
     }

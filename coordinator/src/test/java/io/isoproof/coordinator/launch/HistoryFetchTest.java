@@ -15,6 +15,7 @@ import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.host.SystemScheduler;
 import io.isoproof.history.run.HistoryWriter;
 import io.isoproof.history.run.RunHistory;
+import io.isoproof.history.storage.Membership;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.placement.Placement;
@@ -89,6 +90,13 @@ class HistoryFetchTest {
     return DurableFiles.listDirectory(copy);
   }
 
+  /** Returns the files of an intact, unsealed copy of a run with one recorder. */
+  private List<Path> writeMemberCopy(String agent) throws IOException {
+    Path copy = writeCopy(agent, false).getFirst().getParent();
+    Files.write(copy.resolve(RunLayout.MEMBERSHIP_FILE), new Membership(0, 1).toBytes());
+    return DurableFiles.listDirectory(copy);
+  }
+
   private void connectAgent(String name, List<Path> files) {
     fleet.receiveRequest(
         new FakeAgent(name, files, sourceAgents),
@@ -149,6 +157,25 @@ class HistoryFetchTest {
     fetchHistory("replacement");
 
     assertThat(sourceAgents).containsExactly("replacement");
+  }
+
+  @Test
+  void unsealedCopyAtThePlacedLocationCountsTowardTheMajority() throws IOException {
+    connectAgent("first", writeMemberCopy("first"));
+
+    fetchHistory("first");
+
+    assertThat(RunHistory.findGaps(runDirectory)).isEmpty();
+  }
+
+  @Test
+  void unsealedCopyOfAReplacedRecorderDoesNotCountTowardTheMajority() throws IOException {
+    connectAgent("first", writeMemberCopy("first"));
+
+    assertThatThrownBy(() -> fetchHistory("replacement"))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("the fetched history is not whole");
+    assertThat(sourceAgents).containsExactly("first");
   }
 
   @Test
