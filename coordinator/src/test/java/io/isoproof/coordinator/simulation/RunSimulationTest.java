@@ -471,6 +471,20 @@ class RunSimulationTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a heal in the final stop needs no readiness",
+      withExceptions = AssertionError.class)
+  void hungUnreadableNodeDoesNotPassIfItsAgentReturnsInTheFinalStop() {
+    assertNoVariedViolation(4_919_025);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the violation is not diagnosed", withExceptions = AssertionError.class)
+  void durationOfAHealedLongRunIncludesItsLastSeconds() {
+    assertNoVariedViolation(4_922_842);
+  }
+
+  @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
       assertThat(recordTrace(seed)).as("seed %d", seed).isEqualTo(recordTrace(seed));
