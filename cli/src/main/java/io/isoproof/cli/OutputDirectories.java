@@ -12,14 +12,17 @@ final class OutputDirectories {
 
   /**
    * Creates {@code directory}, and replaces a passing result there until the check has its own. A
-   * run keeps its other files, which still describe its history.
+   * run keeps its failure and its other files, which still describe its history.
    */
   static void markUnfinished(Path directory) {
     deleteValidReport(directory);
+    String message = "The check did not finish. Read the command's error output.";
     try {
-      ReportDirectory.writeError(
-          Files.createDirectories(directory),
-          "The check did not finish. Read the command's error output.");
+      if (ReportDirectory.holdsRun(directory)) {
+        ReportDirectory.ensureError(directory, message);
+      } else {
+        ReportDirectory.writeError(Files.createDirectories(directory), message);
+      }
     } catch (IOException exception) {
       throw FileErrors.createBadInput(directory, exception);
     }

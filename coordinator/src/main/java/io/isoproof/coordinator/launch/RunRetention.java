@@ -35,7 +35,8 @@ public record RunRetention(RunFiles successor, Consumer<String> messageSink) {
       findPredecessorId(run, manifest)
           .ifPresent(runId -> newestFirst.computeIfAbsent(runId, _ -> new ArrayList<>()).add(run));
     }
-    boolean deleted = false;
+    // A symbolic link cannot be read once its target is deleted, so all runs are read first.
+    List<RunFiles> expiredRuns = new ArrayList<>();
     for (RunFiles run :
         newestFirst.values().stream().skip(retainedRunCount - 1L).flatMap(List::stream).toList()) {
       if (needsHeal(run)) {
@@ -43,11 +44,13 @@ public record RunRetention(RunFiles successor, Consumer<String> messageSink) {
             "keep-runs keeps %1$s, which may have nodes or faults left. Run 'isoproof heal %1$s'."
                 .formatted(run.directory()));
       } else {
-        DurableFiles.deleteRecursively(run.directory());
-        deleted = true;
+        expiredRuns.add(run);
       }
     }
-    return deleted;
+    for (RunFiles run : expiredRuns) {
+      DurableFiles.deleteRecursively(run.directory());
+    }
+    return !expiredRuns.isEmpty();
   }
 
   /** Returns the ID of {@code run} if it is an earlier finished run of the same test. */

@@ -99,6 +99,16 @@ class RunRetentionTest {
   }
 
   @Test
+  void symbolicLinkToAnExpiredRunIsDeletedWithIt() throws IOException {
+    createRun("a-oldest", INVALID);
+    Files.createSymbolicLink(parent.resolve("latest"), createRun("b-newer", INVALID).directory());
+
+    endRun("current", INVALID, 1);
+
+    assertThat(parent.toFile().list()).containsExactly("current");
+  }
+
+  @Test
   void healedOldRunDeletesNoNewerOne() throws IOException {
     RunFiles old = createRun("old", INVALID, "recording.keep-runs=1");
     createRun("newer", INVALID);
