@@ -80,6 +80,7 @@ final class WorkloadMetrics {
   private final Map<Integer, Long> recordedCountByStream = new HashMap<>();
   private final Map<Integer, Long> arrivalMillisByStream = new HashMap<>();
   private final Map<Integer, Long> clockMillisByStream = new HashMap<>();
+  private final Map<Integer, Long> resumeMillisByStream = new HashMap<>();
   private final Map<Integer, Long> backlogEndMillisByStream = new HashMap<>();
   private final Latencies transactionLatencies = new Latencies();
   private final Latencies recordingLatencies = new Latencies();
@@ -122,15 +123,9 @@ final class WorkloadMetrics {
     boolean hasSweepCounts =
         status.phase() == WorkerStatus.Phase.SWEEPING || status.lastResult() != null;
     boolean isDelayed = recordArrival(status.streamId(), nowMillis, isFirstAfterTakeover);
-    Long previousClockMillis = clockMillisByStream.put(status.streamId(), status.clockMillis());
-    // The process's own record has the part of that interval in which it ran.
-    boolean isPauseInOutage =
-        previousClockMillis != null
-            && status.clockMillis() - previousClockMillis
-                > ActivityTracker.MAX_TIMELY_INTERVAL_MILLIS
-            && counts.appendOkCount() == previous.appendOkCount();
+    boolean followsPause = recordStatusTime(status);
     if (!isDelayed
-        && !isPauseInOutage
+        && !followsPause
         && ((status.phase() == WorkerStatus.Phase.RUNNING && status.isRecording())
             || (!hasSweepCounts && counts.computeTotal() > previous.computeTotal()))) {
       cluster.runningStreams.add(status.streamId());
@@ -147,6 +142,20 @@ final class WorkloadMetrics {
     if (status.lastError() != null) {
       lastError = status.lastError();
     }
+  }
+
+  /**
+   * Returns whether a sample may date {@code status} within a pause of its process. The process's
+   * own record has the time in which it ran.
+   */
+  private boolean recordStatusTime(WorkerStatus status) {
+    Long previousMillis = clockMillisByStream.put(status.streamId(), status.clockMillis());
+    if (previousMillis != null
+        && status.clockMillis() - previousMillis > ActivityTracker.MAX_TIMELY_INTERVAL_MILLIS) {
+      resumeMillisByStream.put(status.streamId(), status.clockMillis());
+    }
+    Long resumeMillis = resumeMillisByStream.get(status.streamId());
+    return resumeMillis != null && status.clockMillis() - resumeMillis < 2 * STATUS_PERIOD_MILLIS;
   }
 
   /** Returns whether the status may be part of the backlog that follows a silence or a takeover. */

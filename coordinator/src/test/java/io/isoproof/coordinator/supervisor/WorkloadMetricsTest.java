@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
@@ -56,6 +57,18 @@ class WorkloadMetricsTest {
     assertThat(metrics.takeClusterProgress(1).getFirst().runningProcessCount()).isEqualTo(1);
     addStatus(WorkerStatus.Phase.SWEEPING, 20, 2_000);
     assertThat(metrics.takeClusterProgress(1).getFirst().runningProcessCount()).isZero();
+  }
+
+  /** A sample describes the time from 2 s to 1 s before it. */
+  @Test
+  void statusesThatASampleCanDateWithinAPauseDoNotMarkAProcessAsRunning() {
+    List<Integer> runningCounts = new ArrayList<>();
+    for (long nowMillis : new long[] {1_000, 3_500, 4_500, 5_500}) {
+      addStatus(nowMillis, nowMillis);
+      runningCounts.add(metrics.takeClusterProgress(1).getFirst().runningProcessCount());
+    }
+
+    assertThat(runningCounts).containsExactly(1, 0, 0, 1);
   }
 
   @Test
