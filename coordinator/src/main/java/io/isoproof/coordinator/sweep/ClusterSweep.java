@@ -681,14 +681,16 @@ public final class ClusterSweep {
         Set.of(),
         (result, origin) -> {
           listing.addConfirmingValues(result.appendedValues());
+          int maxAttemptCount = 1 + result.appendedValues().size() - count;
           int lostCount = 0;
           for (int index = 0; index < count; index++) {
             long key = keys.get(index);
-            if (lists.recordConfirmation(key, result.listLengths().get(index))) {
+            int length = result.listLengths().get(index) - listing.countConfirmations(key);
+            if (lists.recordConfirmation(key, length)) {
               lostKey = key;
               lostCount++;
             }
-            listing.addConfirmedKey(key, lists.getExpectedLength(key));
+            listing.addConfirmedKey(key, lists.getExpectedLength(key), maxAttemptCount);
           }
           settledMillis = context.getClockMillis() + timeouts.settle().toMillis();
           settledMissingCount = 0;

@@ -20,12 +20,20 @@ final class KeyListing {
   /** Limits the listings of a sweep that cannot pass, whose pages may never stop changing. */
   private static final int MAX_LISTING_COUNT = 3;
 
+  /**
+   * The sweep's confirming appends to one key.
+   *
+   * @param expectedLength the length of the key's list before the first of them
+   * @param committedCount how many were acknowledged
+   * @param maxCount an upper bound of their number, which includes the attempts without a reply
+   */
+  private record Confirmations(int expectedLength, int committedCount, int maxCount) {}
+
   private final SweepPlan plan;
   private final int clusterIndex;
   private final Set<Integer> pageHashes = new HashSet<>();
 
-  /** The expected length of each key before the sweep's first confirming append to it. */
-  private final Map<Long, Integer> lengthsByConfirmedKey = new HashMap<>();
+  private final Map<Long, Confirmations> confirmationsByKey = new HashMap<>();
 
   private final Set<Long> confirmingValues = new HashSet<>();
   private CompletableFuture<Optional<Page>> request = new CompletableFuture<>();
@@ -41,7 +49,7 @@ final class KeyListing {
   /** Forgets all pages, and requests the first. */
   void startListing() {
     pageHashes.clear();
-    lengthsByConfirmedKey.clear();
+    confirmationsByKey.clear();
     confirmingValues.clear();
     listingCount = 0;
     requestFirstPage();
@@ -79,9 +87,25 @@ final class KeyListing {
     return request.resultNow().map(this::excludeConfirmingAppends);
   }
 
-  /** Makes later pages expect only {@code expectedLength} elements of {@code key}. */
-  void addConfirmedKey(long key, int expectedLength) {
-    lengthsByConfirmedKey.putIfAbsent(key, expectedLength);
+  /**
+   * Makes later pages expect {@code expectedLength} elements of {@code key}, and none of the up to
+   * {@code attemptCount} appends of its confirmation.
+   */
+  void addConfirmedKey(long key, int expectedLength, int attemptCount) {
+    confirmationsByKey.merge(
+        key,
+        new Confirmations(expectedLength, 1, attemptCount),
+        (earlier, _) ->
+            new Confirmations(
+                earlier.expectedLength(),
+                earlier.committedCount() + 1,
+                earlier.maxCount() + attemptCount));
+  }
+
+  /** Counts the acknowledged confirming appends to {@code key}. */
+  int countConfirmations(long key) {
+    Confirmations confirmations = confirmationsByKey.get(key);
+    return confirmations == null ? 0 : confirmations.committedCount();
   }
 
   void addConfirmingValues(Set<Long> values) {
@@ -99,10 +123,21 @@ final class KeyListing {
         IntStream.range(0, page.keys().size())
             .mapToObj(
                 index ->
-                    lengthsByConfirmedKey.getOrDefault(
+                    computeExpectedLength(
                         page.keys().get(index), page.expectedLengths().get(index)))
             .toList();
     return new Page(page.keys(), lengths, page.lengthsByNode(), page.nextKey());
+  }
+
+  /**
+   * An indeterminate append that a confirmation was the first to read makes up for a lost one in
+   * that list's length. Only {@code listedLength}, from a later listing, counts both.
+   */
+  private int computeExpectedLength(long key, int listedLength) {
+    Confirmations confirmations = confirmationsByKey.get(key);
+    return confirmations == null
+        ? listedLength
+        : Math.max(confirmations.expectedLength(), listedLength - confirmations.maxCount());
   }
 
   /**

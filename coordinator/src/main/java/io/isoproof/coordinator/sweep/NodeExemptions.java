@@ -42,8 +42,7 @@ final class NodeExemptions {
       }
       if (exemptNodes.isLost(node.name)) {
         node.deactivateAsLost();
-      } else if ((hasStuckStatus(node) || node.pollReadiness())
-          && isUnreadable(node, exemptNodes)) {
+      } else if (node.pollReadiness() && isUnreadable(node, exemptNodes)) {
         node.deactivate(Status.EXEMPT, "cannot be read by design");
       } else if (isStuck(node, exemptNodes)) {
         node.deactivate(Status.STUCK, "has a stuck fault");

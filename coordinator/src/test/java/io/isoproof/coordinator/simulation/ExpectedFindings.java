@@ -510,10 +510,27 @@ record ExpectedFindings(RunTruth truth) {
   }
 
   /** A server that exits in its recovery begins it again, within the same timeout. */
-  boolean missesRecoveryAfterExit(Node node) {
+  private boolean missesRecoveryAfterExit(Node node) {
     return node.isDefective()
-        && !node.database().restartExitMillis.isEmpty()
-        && missesRecovery(node);
+        && node.database().restartExitMillis.stream()
+            .anyMatch(exitMillis -> missesRecoveryAround(node, exitMillis));
+  }
+
+  /** Counts from the node's first start in the interval without readiness at {@code exitMillis}. */
+  private boolean missesRecoveryAround(Node node, long exitMillis) {
+    TickSet ready = truth.getSamples(node).ready();
+    long startMillis = exitMillis;
+    while (startMillis > 0
+        && !ready.containsAny(startMillis - SimulatedFleet.TICK_MILLIS, startMillis)) {
+      startMillis -= SimulatedFleet.TICK_MILLIS;
+    }
+    while (startMillis < exitMillis && !isRunning(node, startMillis + SimulatedFleet.TICK_MILLIS)) {
+      startMillis += SimulatedFleet.TICK_MILLIS;
+    }
+    long timeoutMillis = truth.run.configuration.timeouts().recovery().toMillis();
+    return !ready.containsAny(
+        startMillis + SimulatedFleet.TICK_MILLIS,
+        startMillis + timeoutMillis - RunTruth.DETECTION_MILLIS);
   }
 
   /** Returns whether the node was not ready for about {@code timeouts.recovery}. */
@@ -621,13 +638,6 @@ record ExpectedFindings(RunTruth truth) {
         >= truth.run.configuration.timeouts().recovery().toMillis() - RunTruth.DETECTION_MILLIS;
   }
 
-  /** Returns whether the node exited in its recovery from a reboot, and so missed the timeout. */
-  boolean failsToServeAfterReboot(Node node) {
-    return !node.database().hasDefectOccurred()
-        && isRebooted(node)
-        && missesRecoveryAfterExit(node);
-  }
-
   private boolean isRebooted(Node node) {
     return truth.hasFailure(
         failure -> failure.cutsPower() && failure.machine().equals(node.machine()));
@@ -711,11 +721,7 @@ record ExpectedFindings(RunTruth truth) {
               || database.hasOccurred(DatabaseDefect.STALLED_REPLICA);
       // What a sweep saw before a heal stays in the log.
       boolean wasBroken = database.brokenMillis >= truth.observer.workloadEndMillis;
-      return Certainty.of(
-          false,
-          wasBroken
-              || failsToServeAfterReboot(node)
-              || (hidesAppend && database.canReadDefectiveNode()));
+      return Certainty.of(false, wasBroken || (hidesAppend && database.canReadDefectiveNode()));
     }
     if (isRepairedByReboot(node) && !hasDefectiveReads(node)) {
       // A sweep before the heal may have waited for longer.

@@ -36,7 +36,6 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
     run.simulator.addTrace("expected " + expected.evaluateRows() + expected.evaluateHealthChecks());
     if (run.databases.stream().noneMatch(SimulatedDatabase::hasDefectOccurred)
         && run.databases.stream().noneMatch(SimulatedDatabase::hasUnreadableKey)
-        && truth.nodes.stream().noneMatch(expected::failsToServeAfterReboot)
         && run.configuration.health().maxOutage() == null) {
       assertThat(kinds)
           .as("a correct database is never blamed")

@@ -58,6 +58,21 @@ class RevealedAppendScenarioTest extends SweepScenario {
   }
 
   @Test
+  void appendThatAConfirmationRevealsDoesNotMakeUpForALostOne() {
+    startRun(DatabaseDefect.NONE);
+    run.database.publishDelayMillis = 7_000;
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        29_000,
+        () -> {
+          executeAppend(Outcome.INDETERMINATE);
+          recordOperations(Outcome.OK, List.of(getWorker().generateAppendTo(0)));
+        });
+
+    assertThat(awaitOutcome(Kind.INVALID).lostKey()).as(simulator::formatTrace).isEqualTo(0);
+  }
+
+  @Test
   void nodeWithAShorterListDoesNotPassAfterAConfirmedLoss() {
     startRunWithRevealedAppend(1_500);
     run.scheduleInPhase(

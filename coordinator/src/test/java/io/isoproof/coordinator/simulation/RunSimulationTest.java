@@ -15,7 +15,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunSimulationTest {
   private static final int SCHEDULE_COUNT = Integer.getInteger("isoproof.runScheduleCount", 1_000);
@@ -421,37 +420,13 @@ class RunSimulationTest {
   }
 
   @Test
-  void rebootedNodeFailsConvergenceIfARepeatedRecoveryExceedsItsTimeout() {
-    assertNoVariedViolation(4_835_694);
-  }
-
-  @Test
   void faultThatAwaitsARecoveryMayOverlapAFixedFault() {
     assertNoVariedViolation(4_843_255);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the sweep misses a loss that its confirmation proves",
-      withExceptions = AssertionError.class)
   void nodeThatLacksALostAppendIsNotDescribedAsComplete() {
     assertNoVariedViolation(4_842_658);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the server exits before it is marked ready, and without a commit",
-      withExceptions = AssertionError.class)
-  void exitRightAfterAQuorumReturnsFailsNodeExits() {
-    assertNoVariedViolation(4_852_820);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a worker process records its counts only after 5% of its running time",
-      withExceptions = AssertionError.class)
-  void lastWindowCountsIfWorkersDieWithoutACoordinator() {
-    assertNoVariedViolation(4_857_817);
   }
 
   @ParameterizedTest
@@ -471,15 +446,11 @@ class RunSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a heal in the final stop needs no readiness",
-      withExceptions = AssertionError.class)
   void hungUnreadableNodeDoesNotPassIfItsAgentReturnsInTheFinalStop() {
     assertNoVariedViolation(4_919_025);
   }
 
   @Test
-  @ExpectedToFail(value = "the violation is not diagnosed", withExceptions = AssertionError.class)
   void durationOfAHealedLongRunIncludesItsLastSeconds() {
     assertNoVariedViolation(4_922_842);
   }

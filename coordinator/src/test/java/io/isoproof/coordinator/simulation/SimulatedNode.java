@@ -113,6 +113,10 @@ final class SimulatedNode extends SimulatedProcess {
     checkedMillis = Math.min(checkedMillis, simulator.getNowMillis());
   }
 
+  boolean hasPassedCheck() {
+    return checkedMillis != Long.MAX_VALUE;
+  }
+
   /** Returns whether a readiness check has succeeded, and its agent has had time to learn that. */
   boolean isKnownReady() {
     long sinceMillis = simulator.getNowMillis() - 2_500;

@@ -165,14 +165,21 @@ final class SimulatedWorker extends SimulatedProcess {
       if (task != null) {
         run.recorders.addBatch(this, ++batchCount);
         stopping |= task instanceof WorkerRequest.Start && run.recorders.announcesWorkloadEnd(this);
-        run.history.activities.addAll(unrecordedActivities);
-        unrecordedActivities.clear();
+        recordActivities();
         continueTask();
       }
+    }
+    if (task == null && !throttled && run.recorders.acceptsBatches(this)) {
+      recordActivities(); // The flush timer of an idle process still runs.
     }
     if (simulator.getNowMillis() >= nextStatusMillis) {
       printStatus();
     }
+  }
+
+  private void recordActivities() {
+    run.history.activities.addAll(unrecordedActivities);
+    unrecordedActivities.clear();
   }
 
   private boolean isDriverLoaded() {

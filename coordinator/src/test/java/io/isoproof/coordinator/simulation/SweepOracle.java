@@ -177,7 +177,6 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                   && !new ExpectedFindings(truth).lacksAppend(node);
           case FAILED ->
               database.hasUnreadableKey(node.index())
-                  || new ExpectedFindings(truth).failsToServeAfterReboot(node)
                   || (database.hasDefectOccurred()
                       && (node.isDefective()
                           || database.defect == DatabaseDefect.HIDES_LAST_APPENDS

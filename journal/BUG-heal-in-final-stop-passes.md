@@ -1,0 +1,15 @@
+# A hung node passed if its heal was confirmed in the final stop
+
+**Found by** the run simulator, seed 4919025. It was not shown on real processes.
+
+**How it showed.** A node that is unreadable by design hung after a `crash`. Its agent was unreachable from before a takeover until the final stop, and the run exited with 0.
+
+**Cause.** A heal that is confirmed in the final stop needs no readiness, because the node is being stopped. The sweep covers that: a node that it left as stuck is `not-checked` if the fault then heals. But it exempted a stuck unreadable node without a readiness check.
+
+**Fix.** An unreadable node is exempt only once it is ready, as workload.md says.
+
+**Test.** `HealInFinalStopScenarioTest.hungUnreadableNodeIsNotChecked` gave exit code 0 without the fix.
+
+**Cost.** A correct unreadable node that is not found ready in the sweep, and whose stuck fault heals only in the final stop, gives exit code 2, as a readable one does. If the fault heals earlier, the cluster repeats its sweep.
+
+**What remains.** With `durability: false` there is no sweep, so any such node still passes (`hungNodeDoesNotPassWithoutASweep`, expected to fail). By the code, so it does with `convergence: false`.
