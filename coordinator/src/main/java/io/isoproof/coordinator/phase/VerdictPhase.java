@@ -109,15 +109,23 @@ record VerdictPhase(
     RecorderSupervisor recorders = supervisors.recorders();
     Duration timeout = context.getTimeouts().recorderMajority();
     context.loop().runUntil(() -> recorders.hasMajority() || recorders.isMajorityLost(), timeout);
+    boolean hasMajority = recorders.hasMajority();
     // Until a majority is active, a recorder's replacement may need the workers' recorded lengths.
+    // The statuses can predate a failure, so the majority must also acknowledge the log.
+    boolean isLogDurable = hasMajority && phases.awaitDurableLog();
     supervisors.workers().stopProcesses();
-    if (!recorders.hasMajority()) {
+    if (!hasMajority) {
       context.printMessage("cannot seal the history: " + recorders.formatStates());
       return null;
     }
     if (deferred) {
       context.printMessage("the history stays unsealed, so that 'isoproof heal' can sweep it");
-      phases.awaitDurableLog();
+      return null;
+    }
+    if (!isLogDurable) {
+      context.printMessage(
+          "cannot seal the history: no majority of the recorders acknowledged the run log within "
+              + Quantities.formatMillis(timeout.toMillis()));
       return null;
     }
     try {

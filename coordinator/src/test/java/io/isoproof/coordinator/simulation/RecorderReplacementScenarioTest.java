@@ -234,9 +234,6 @@ class RecorderReplacementScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the workers are stopped on a status that precedes the failures",
-      withExceptions = AssertionError.class)
   void lostRecorderMovesIfAPeerRebootsAsTheSealBegins() {
     SimulatedRun run = startRun(1);
     FailureInjector injector = new FailureInjector(run);
@@ -246,6 +243,25 @@ class RecorderReplacementScenarioTest {
               fleet.getMachine("recorder-1"), FailureKind.CRASH, FailureInjector.PERMANENT);
           injector.injectMachineFailure(fleet.getMachine("recorder-2"), FailureKind.CRASH, 1_000);
         };
+
+    awaitValidOutcome(run);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the workers are stopped once the log is durable, but before the seal is stored",
+      withExceptions = AssertionError.class)
+  void lostRecorderMovesIfAPeerRebootsAfterTheLastRecordIsDurable() {
+    SimulatedRun run = startRun(1);
+    FailureInjector injector = new FailureInjector(run);
+    run.scheduleInPhase(
+        RunPhase.SEALING,
+        0,
+        () -> {
+          injector.injectMachineFailure(
+              fleet.getMachine("recorder-1"), FailureKind.CRASH, FailureInjector.PERMANENT);
+          injector.injectMachineFailure(fleet.getMachine("recorder-2"), FailureKind.CRASH, 1_000);
+        });
 
     awaitValidOutcome(run);
   }
