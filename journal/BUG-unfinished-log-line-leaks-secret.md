@@ -10,4 +10,4 @@
 
 **Test.** `LogFollowerTest.lineThatIsStillBeingWrittenIsQuotedWithoutTheStartOfASecret`.
 
-**Cost.** The rest of that line is only in the node's log. A part of a secret is still not recognized if the node never writes the rest, or if it is at a 64 KiB boundary of a longer line.
+**Cost.** The rest of that line is only in the node's log. A part of a secret is still not recognized if the node never writes the rest, or if it is at the start of a later 64 KiB part of a longer line.

@@ -39,7 +39,9 @@ final class LineMatcher {
    * @param isLogComplete whether nothing more will be read
    */
   Optional<String> findExcerpt(Segment segment, boolean isLogComplete) {
-    boolean isUnfinished = segment.end() == LogFile.End.FILE && !isLogComplete;
+    boolean isUnfinished =
+        segment.end() == LogFile.End.BUFFER
+            || (segment.end() == LogFile.End.FILE && !isLogComplete);
     return findMatcher(segment, isLogComplete)
         .map(
             matcher -> {
@@ -48,7 +50,7 @@ final class LineMatcher {
             });
   }
 
-  /** A line that is still being written may end with the start of a secret. */
+  /** A segment that its line continues may end with the start of a secret. */
   private static String cutAfterMatch(Matcher matcher, String text) {
     return text.substring(0, matcher.reset(text).find() ? matcher.end() : 0) + "...";
   }
