@@ -349,7 +349,9 @@ public final class AgentService {
         && active != null
         && (connectionHasRun || active.getAssignment().runId().equals(runId))) {
       throw new RequestFailedException(
-          Reason.NOT_OPEN, "This connection has not opened run " + runId);
+          Reason.NOT_OPEN,
+          "This connection has not opened run %s, and run %s is still open here. If its coordinator has exited, run 'isoproof heal' first"
+              .formatted(runId, active.getAssignment().runId()));
     }
   }
 

@@ -126,7 +126,7 @@ record HistoryFetch(
   private void requireCompleteHistory() {
     if (!RunHistory.isRunDirectory(runDirectory)) {
       throw new ConfigurationException(
-          "no reachable agent holds the history of run " + runId + ".");
+          "no reachable agent supplied the history of run " + runId + ".");
     }
     List<Gap> gaps = RunHistory.findGaps(runDirectory);
     if (!gaps.isEmpty()) {

@@ -184,6 +184,6 @@ class HistoryFetchTest {
 
     assertThatThrownBy(() -> fetchHistory("first"))
         .isInstanceOf(ConfigurationException.class)
-        .hasMessageContaining("no reachable agent holds the history");
+        .hasMessageContaining("no reachable agent supplied the history");
   }
 }
