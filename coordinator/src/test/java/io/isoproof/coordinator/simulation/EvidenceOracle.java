@@ -535,7 +535,11 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
           && earlier.specification().role() == TargetRole.DATABASE
           && earlier.specification().computeClusterIndex() == database.clusterIndex) {
         long dueMillis = toVirtualMillis(truth.schedule.get(id - 1).startMillis());
-        return run.recorders.hasEpochStarted(effectMillis, dueMillis)
+        long endMillis = toVirtualMillis(earlier.startMillis()) + earlier.durationMillis();
+        // A successor delays the heal only if no coordinator ran at the fault's planned end.
+        return (run.recorders.hasEpochStarted(endMillis, dueMillis)
+                && !truth.observer.coordinated.containsAll(
+                    endMillis, endMillis + FaultLog.MAX_TOLERATED_LATENESS_MILLIS))
             || effectMillis
                     - toVirtualMillis(earlier.startMillis())
                     - run.getClockPauseMillis(effectMillis)

@@ -209,7 +209,7 @@ record ExpectedCoverage(RunTruth truth) {
     if (effectMillis == null) {
       return Certainty.NO;
     }
-    // A fault is applied once its last agent has applied it.
+    // The last effect dates a fault, unless a process fault was confirmed before it.
     long overdueMillis =
         truth.observer.lastEffectMillisByFaultId.get((long) faultId)
             - getStartMillis()

@@ -17,7 +17,6 @@ import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The last node is unreadable by design, and restarts after a crash. A successor cannot reach its
@@ -42,9 +41,6 @@ class HealInFinalStopScenarioTest extends SweepScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a heal in the final stop needs no readiness",
-      withExceptions = AssertionError.class)
   void hungNodeDoesNotPassWithoutASweep() {
     startCrash(DatabaseDefect.HANGS_AFTER_RESTART, /* durability= */ false);
 
@@ -52,7 +48,8 @@ class HealInFinalStopScenarioTest extends SweepScenario {
 
     assertThat(run.findOutcome().orElseThrow().kind())
         .as(simulator::formatTrace)
-        .isNotEqualTo(Kind.VALID);
+        .isEqualTo(Kind.UNKNOWN);
+    assertThat(run.findOutcome().orElseThrow().summary()).contains("n3 was not found ready");
   }
 
   private void startCrash(DatabaseDefect defect, boolean durability) {

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class RunLog {
   private long maxWorkloadMillis = Long.MAX_VALUE;
   private int workloadSampleCount;
   private boolean finalStopStarted;
+  private final Set<String> lateHealedTargets = new TreeSet<>();
   private final List<String> announcedAnomalyTypes = new ArrayList<>();
 
   /** Whether a coordinator ended the workload early, at a time that its own samples tell. */
@@ -118,6 +120,9 @@ public final class RunLog {
       case FaultRecord fault -> {
         faults.addRecord(fault);
         healTimes.addRecord(fault);
+        if (finalStopStarted && fault.state() == FaultState.HEALED) {
+          lateHealedTargets.addAll(fault.specification().targets());
+        }
       }
       case FaultSkipped skip -> {
         faults.removeFault(skip.faultId());
@@ -238,6 +243,16 @@ public final class RunLog {
 
   public boolean hasFinalStopStarted() {
     return finalStopStarted;
+  }
+
+  /**
+   * Returns the nodes whose fault was healed in or after the final stop, where a heal needs no
+   * readiness, and that were not found ready since that fault.
+   */
+  public List<String> listUnrecoveredNodes() {
+    return lateHealedTargets.stream()
+        .filter(node -> nodeTimeline.getState(node) == NodeState.HELD)
+        .toList();
   }
 
   public MachineLog getMachines() {

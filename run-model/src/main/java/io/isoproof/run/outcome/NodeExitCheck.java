@@ -1,6 +1,7 @@
 package io.isoproof.run.outcome;
 
 import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ExemptNodes;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeTimeline;
@@ -41,6 +42,12 @@ final class NodeExitCheck {
         evidence.addNodeText(Status.NOT_CHECKED, change.node(), text);
       }
     }
+    for (String node : log.listUnrecoveredNodes()) {
+      if (!exemptNodes.isExempt(node) && !isJudgedBySweep(log, node)) {
+        evidence.addNodeText(
+            Status.NOT_CHECKED, node, " was not found ready between its fault and the final stop");
+      }
+    }
     for (NodeChanged change : timeline.listFailures()) {
       evidence.addNodeText(Status.FAILED, change.node(), " " + change.reason());
     }
@@ -53,5 +60,13 @@ final class NodeExitCheck {
     }
     return evidence.decideCheck(
         NAME, "no ready node exited on its own, and none failed in a requested stop");
+  }
+
+  private static boolean isJudgedBySweep(RunLog log, String node) {
+    return log.listSweeps().stream()
+        .flatMap(sweep -> sweep.nodes().stream())
+        .anyMatch(
+            result ->
+                result.node().equals(node) && result.status() != ClusterSwept.Status.NOT_CHECKED);
   }
 }
