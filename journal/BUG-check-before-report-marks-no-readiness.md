@@ -6,4 +6,6 @@
 
 **Cause.** That check began before the agent had reported the new process, so it did not mark the node ready. No later check succeeded without a quorum. It is a case of the [exit before the readiness mark](BUG-exit-before-readiness-mark-passes.md).
 
+**What was tried.** If checks from up to 1 s before the report count, the seed and the test pass, which confirms the cause. That change was not kept: such a check may have reached the previous incarnation, and a correct server that then exits in its recovery would fail `node-exits`. A safe bound needs the launch time of the process on the coordinator's clock, which was not built.
+
 **Test.** `UnmarkedNodeExitScenarioTest`, expected to fail.
