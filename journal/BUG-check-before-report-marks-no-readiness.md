@@ -8,4 +8,4 @@
 
 **What was tried.** If checks from up to 1 s before the report count, the seed and the test pass, which confirms the cause. That change was not kept: such a check may have reached the previous incarnation, and a correct server that then exits in its recovery would fail `node-exits`. A safe bound needs the launch time of the process on the coordinator's clock, which was not built.
 
-**Test.** `UnmarkedNodeExitScenarioTest`, expected to fail.
+**Test.** `UnmarkedNodeExitScenarioTest.exitRightAfterAQuorumReturnsFailsNodeExits`, expected to fail.
