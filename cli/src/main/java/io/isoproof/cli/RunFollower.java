@@ -258,7 +258,8 @@ final class RunFollower {
       HistorySource checkedHistory, CheckResult result, FinishCheck request) {
     List<ControlRecord> stored = controlStreams.decodeRecords(checkedHistory);
     RunLog log =
-        new RunLog(
+        RunLog.createForHistory(
+            checkedHistory,
             Stream.concat(
                     stored.stream(),
                     request.unacknowledgedRecords().stream()

@@ -93,7 +93,13 @@ public final class RunLog {
 
   /** Replays a history's control streams. The log of an imported history has no run start. */
   public static RunLog readFromHistory(HistorySource history) {
-    RunLog log = new RunLog(ControlStreams.readRecords(history));
+    return createForHistory(history, ControlStreams.readRecords(history));
+  }
+
+  /** Replays {@code records} as the log of {@code history}, whose seal it takes into account. */
+  public static RunLog createForHistory(
+      HistorySource history, List<? extends ControlRecord> records) {
+    RunLog log = new RunLog(records);
     log.lacksSeal = history.lacksSeal();
     return log;
   }
