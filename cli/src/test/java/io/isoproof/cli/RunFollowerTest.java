@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.CheckerMessage.FinishCheck;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.SweepKind;
+import io.isoproof.history.Timing;
 import io.isoproof.history.run.HistoryWriter;
 import io.isoproof.history.storage.Membership;
 import io.isoproof.history.storage.RunLayout;
@@ -72,6 +77,17 @@ class RunFollowerTest {
   @Test
   void unsealedHistoryInTheDirectoriesOfALocalRunIsUnknown() throws Exception {
     try (HistoryWriter writer = new HistoryWriter(directory, 1)) {
+      writer.append(
+          new RecordedTransaction(
+              "0",
+              0,
+              Outcome.OK,
+              SweepKind.NONE,
+              List.of(new MicroOperation.Append(0, 1)),
+              Timing.of(0, 1),
+              null,
+              null,
+              null));
       writer.seal();
     }
     Path copy = directory.resolve("recorders/imported");
@@ -83,8 +99,8 @@ class RunFollowerTest {
     try {
       CheckerMessage.CheckFinished finished = result.get(2, TimeUnit.MINUTES);
 
-      assertThat(finished.summary()).contains("The history is not sealed");
       assertThat(finished.kind()).isEqualTo(RunOutcome.Kind.UNKNOWN);
+      assertThat(finished.summary()).contains("The history is not sealed");
     } finally {
       thread.interrupt();
       thread.join();
