@@ -6,8 +6,8 @@
 
 **Cause.** [The search after a hole](BUG-log-line-after-hole-is-missed.md) matches such a part at once, and only a part that ends with the file was [cut after its match](BUG-unfinished-log-line-leaks-secret.md).
 
-**Fix.** A part that ends with the buffer is cut there too.
+**Fix.** A part that ends with the buffer is cut there too. A second tester showed that a match such as `PANIC.*` can itself reach that end, so the part of it in the last 500 characters is then omitted.
 
-**Test.** `LineMatcherTest.segmentThatEndsWithTheBufferIsQuotedWithoutTheStartOfASecret`.
+**Test.** Both tests of `LineMatcherTest`.
 
-**Cost.** The quote of a line over 64 KiB can end with its match.
+**Cost.** The quote of a line over 64 KiB can end with its match, or before a match in the last 500 characters of a read. The node's log has the whole line.

@@ -55,6 +55,7 @@ These are the README's [known issues](../README.md#known-issues). Each test is e
 - By reading, the sweep can miss a loss that an indeterminate append hides if its confirming task repeated an attempt. The checker's proof is unaffected.
 - By reading, `fetch` in a run directory that missed a recorder's move counts the old location toward an unsealed history's majority.
 - With `workers-per-program: 1`, a correct database failed `max-outage` when three of four client programs took 14 s to start. It was seen once on each of two commits, and is not diagnosed.
+- `heal` does not seal an invalid run that ended unsealed, so by reading the other models stay `unknown`.
 - A target's readiness deadline that passes while its machine reboots, before it is declared lost, counts as missed.
 - One starved run had 12 unread exit codes after an agent's crash. Five attempts did not reproduce them.
 - One schedule with overlapping failures of two recorders skipped a fault without a known reason. 3,000 such schedules did not reproduce it.

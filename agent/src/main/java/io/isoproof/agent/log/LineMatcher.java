@@ -51,8 +51,16 @@ final class LineMatcher {
   }
 
   /** A segment that its line continues may end with the start of a secret. */
+  @SuppressWarnings("JdkObsolete") // hitEnd tells whether the match may continue.
   private static String cutAfterMatch(Matcher matcher, String text) {
-    return text.substring(0, matcher.reset(text).find() ? matcher.end() : 0) + "...";
+    if (!matcher.reset(text).find()) {
+      return "...";
+    }
+    int endIndex =
+        matcher.hitEnd()
+            ? Math.clamp(text.length() - MAX_QUOTED_CHARACTER_COUNT, matcher.start(), matcher.end())
+            : matcher.end();
+    return text.substring(0, endIndex) + "...";
   }
 
   @SuppressWarnings("JdkObsolete") // This is the streaming use that hitEnd and requireEnd are for.
