@@ -18,6 +18,6 @@ bin/benchmark check --transactions 360m --cold --repeats 1 --check-options '--me
 
 The sweep of every node accounts for the later verdict, and its cost [grows with the keys](../docs/performance.md#the-sweep-of-every-node). No full night was run.
 
-Most of the check's increase came from `3ad2a43c`, [since which](BUG-returning-recorder-erases-real-time-order.md) opening a history reads all its clock samples, also for a check without real-time order. With one thread for that, the check took 17.1 s (16.1 to 17.2) at `dadf5a12`. The samples are now decoded in parallel by block, and indexed in parallel by stream. Saving the batch order of segments had about 1% of a profile's samples.
+Most of the check's increase came from `3ad2a43c`, [since which](bugs/returning-recorder-erases-real-time-order.md) opening a history reads all its clock samples, also for a check without real-time order. With one thread for that, the check took 17.1 s (16.1 to 17.2) at `dadf5a12`. The samples are now decoded in parallel by block, and indexed in parallel by stream. Saving the batch order of segments had about 1% of a profile's samples.
 
 The check of a large history without a sweep, which now searches for an order of unread appends, was not measured again.

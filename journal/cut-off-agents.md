@@ -3,7 +3,7 @@
 **Question.** An agent that no successor has reached cannot know the new epoch, so it obeys the old coordinator. Can that change a verdict?
 
 **Why it stays.** To refuse, the agent would need a lease from the recorders, and then no coordinator could heal its faults while their majority is down.
-The old coordinator cannot log, so it applies no new fault and seals nothing. The successor [restarts the workers that it stopped](BUG-unlogged-stop-idles-workers.md).
+The old coordinator cannot log, so it applies no new fault and seals nothing. The successor [restarts the workers that it stopped](bugs/unlogged-stop-idles-workers.md).
 
 **Experiment.** 1,500 simulated runs with random tests, faults and database defects. In each, a partition of 10 to 90 s left the first coordinator with a random subset of one recorder, one node and both worker machines.
 It began at the start, in the workload, while healing or in the sweep, and in a third of the runs the old coordinator also got a stop request. Each run was repeated without both.

@@ -1,6 +1,6 @@
 # Open defects
 
-These are the README's [known issues](../README.md#known-issues). Each test is expected to fail, so a fix must remove its annotation and its rows. The `BUG-*.md` file that names a test has the cause.
+These are the README's [known issues](../README.md#known-issues). Each test is expected to fail, so a fix must remove its annotation and its rows. The file in `bugs/` that names a test has the cause.
 
 ## A broken database can pass
 
@@ -109,7 +109,7 @@ Each diagnosed violation led to a fix of the product, the oracle or a document, 
 An independent reviewer read each changed test and oracle. These remain weaker than they should be:
 
 - The simulator's oracle lets a hung agent delay a step for as long as that lasts in a local run, on the machine of a coordinator without a standby, and beside a long failure of another machine with the same role. It does not check a fault's lateness near a full disk, near most fixed faults, or near a failure of a coordinator, of its nodes' machines or of two recorders.
-- The random schedules never cut off several machines together, so they missed [a lost history](BUG-partition-at-first-start-forks-history.md). [1,500 such partitions](cut-off-agents.md) were run once, with fewer checks.
+- The random schedules never cut off several machines together, so they missed [a lost history](bugs/partition-at-first-start-forks-history.md). [1,500 such partitions](cut-off-agents.md) were run once, with fewer checks.
 - Four of the [oracle's corrections](oracle-errors.md) are slightly wider than their documents. `PlantedDefectTest` catches the mutant of `moveCutOffProcesses` with a fixed scenario, so it does not show that random schedules reach it.
 - About 1 in 1,000 schedules reaches the limit on skipped faults. The simulator [caught 19 of 20 planted defects](run-simulator.md#twenty-defects-from-an-independent-reviewer) before its oracle was tightened, and they were not planted again.
 - The tests of the reference store's stale reads use 1,000 ms of staleness; only `ClockAuditTest` has the default of 50 ms. `TutorialTest` counts only the crashes that follow an observed commit, so it can see more than one. The examples' races are not run for their shipped durations.

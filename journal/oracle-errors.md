@@ -66,4 +66,4 @@ An independent reviewer found the last seven rows.
 
 A second review narrowed two rules. A repeated recovery permits a stuck fault only if the interval without readiness surrounds the exit, and a takeover
 permits a late fault only if no coordinator ran at the previous fault's planned end. A third rule was removed, because it
-[permitted the blame of a correct node](BUG-repeated-recovery-fails-convergence.md).
+[permitted the blame of a correct node](bugs/repeated-recovery-fails-convergence.md).

@@ -8,7 +8,7 @@ drift, step or freeze. The result should be the same from every copy.
 
 ## Options
 
-Only the last was built. [Supplementary timelines](BUG-timeline-orders-one-side-of-a-partition.md) add single clocks for the periods in which it orders too little.
+Only the last was built. [Supplementary timelines](bugs/timeline-orders-one-side-of-a-partition.md) add single clocks for the periods in which it orders too little.
 
 | Option | Why not |
 |---|---|
@@ -65,7 +65,7 @@ at the median and 59 ms at the 99th percentile. All three copies gave the same t
   Some rows got no latest end. The delay is now derived from the other two constants.
 - Where no handover was recorded, the reader searched the neighbouring segments for a link. In 50 of
   1,000 seeds, two copies then gave different, though sound, times. It now derives links from each
-  stream's samples in order, which also serves [partitions](BUG-returning-recorder-erases-real-time-order.md).
+  stream's samples in order, which also serves [partitions](bugs/returning-recorder-erases-real-time-order.md).
 - A live reader cannot wait for a worker that is paused, because it may be dead. Holding back only
   that stream would mean encoding segments again. The reader publishes the block, and reports at the
   end whether a cold reading would differ.

@@ -63,7 +63,7 @@ such a run passed with 1 of its 20 faults. A run that skipped every fault passed
 | Stop skipping once a fault is stuck | Rejected on paper: faults would pile up on the stuck node, and hide it as the cause |
 | A skip leaves the plan only within the timeouts of a recovery, and at least one fault must take effect | Chosen. With the defaults, that is 7 minutes after a fault. A fault that ends stuck explains every later skip, so that such a run still exits with 3 |
 
-That still let a run of up to 7 minutes pass with one fault, so [a floor was added](BUG-one-effective-fault-passes.md).
+That still let a run of up to 7 minutes pass with one fault, so [a floor was added](bugs/one-effective-fault-passes.md).
 
 ## A workload shorter than a report's interval
 

@@ -40,6 +40,6 @@ The losers of 1 to 6 are expected failures in `CleanStopTest`.
 | Read exit codes from the kernel's process connector | It exists only in the initial network namespace, and a local run has its own |
 | Never signal the wrapper of a running server | It fails the servers of case 3 |
 | Make the exit watcher a subreaper | A shell cannot call `prctl`, and the watcher must outlive the agent |
-| Report `not-checked` for a wrapped server whose code the kernel does not keep | [Correct setups exit with 2 in every run](BUG-old-kernel-wrapped-stop-is-unknown.md) |
+| Report `not-checked` for a wrapped server whose code the kernel does not keep | [Correct setups exit with 2 in every run](bugs/old-kernel-wrapped-stop-is-unknown.md) |
 
 **Cost.** A server that handles the signal without exiting takes the whole timeout before its wrapper stops it, instead of half. A hung server under a trap is killed after up to twice the timeout. The coordinator allows a stop twice the timeout.

@@ -22,7 +22,7 @@ Each now has a budget that does not depend on what the run has shown, or on the 
 | Tests | Budget |
 |---|---|
 | Planted isolation bugs, the verifiers' agreement, the relays, the examples' races | A number of transactions, at most what the former duration gave on idle cores |
-| Stale reads | The same, with 1,000 ms of staleness and 2 s between a worker's transactions. With faster workers, [cycles of process order](BUG-listed-types-are-incomplete.md) once hid the real-time type |
+| Stale reads | The same, with 1,000 ms of staleness and 2 s between a worker's transactions. With faster workers, [cycles of process order](bugs/listed-types-are-incomplete.md) once hid the real-time type |
 | `read-skew` | 25,000 transactions on the default 800 keys. At 400 a second, two runs of 10,000 had only 4 and 5 cycles of `G-single-item`. The former 5 s gave 28,007 transactions on four shared cores |
 | Lost writes | One or two crashes, each after a second with commits. `ReferenceBugTest` kills the leader itself, exactly twice. The verifiers' run has the default faults, until four have hit the primary, as in 60 s without skips |
 | `ClockAuditTest`, which keeps 50 ms because it audits that sensitivity | 15 s after the recorders' restarts in which the median transaction took under 25 ms |
