@@ -3,6 +3,7 @@ package io.isoproof.api;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Tells an agent how to run nodes on its machine. In each method, {@code directory} is the node's
@@ -29,5 +30,30 @@ public interface NodeLauncher {
   /** Returns whether the programs refuse to run with user ID 0. */
   default boolean requiresUnprivilegedUser() {
     return false;
+  }
+
+  /**
+   * Returns the name of the user that runs the nodes' commands and owns their directories. Unless
+   * that is the agent's own user, the agent must be root. It overrides {@link
+   * #requiresUnprivilegedUser}.
+   */
+  default Optional<String> getUserName() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns whether a node's main process manages the server, as Patroni does. One of its
+   * descendants may then own the node's port, and only the main process's own exits are judged.
+   */
+  default boolean isSupervisor() {
+    return false;
+  }
+
+  /**
+   * Returns the signal that stops a {@link NodeCommand.Service}: the one that its stop command
+   * sends, or that the agent sends if it has none.
+   */
+  default String getServiceStopSignal() {
+    return "TERM";
   }
 }
