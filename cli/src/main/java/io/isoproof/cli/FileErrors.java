@@ -1,5 +1,6 @@
 package io.isoproof.cli;
 
+import io.isoproof.api.support.ErrorMessages;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -14,12 +15,12 @@ final class FileErrors {
   static BadInputException createBadInput(Path path, Exception exception) {
     String cause =
         switch (exception) {
-          case UncheckedIOException wrapper -> wrapper.getMessage() + ": " + wrapper.getCause();
+          case UncheckedIOException wrapper -> ErrorMessages.describeError(wrapper) + ": " + wrapper.getCause();
           case NoSuchFileException _ -> "no such file or directory";
           case AccessDeniedException _ -> "permission denied";
           case FileAlreadyExistsException _ -> "exists and is not a directory";
           case FileSystemException failure when failure.getReason() != null -> failure.getReason();
-          default -> exception.getMessage();
+          default -> ErrorMessages.describeError(exception);
         };
     return new BadInputException(path + ": " + cause);
   }

@@ -5,6 +5,7 @@ import io.isoproof.agent.log.LogPaths;
 import io.isoproof.agent.log.LogSource;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;
@@ -219,7 +220,7 @@ record NodeLogFiles(
       } catch (IOException e) {
         Files.writeString(
             textFile,
-            "[redacted: cannot decompress the rest: " + e.getMessage() + "]\n",
+            "[redacted: cannot decompress the rest: " + ErrorMessages.describeError(e) + "]\n",
             StandardOpenOption.CREATE,
             StandardOpenOption.APPEND);
       } finally {

@@ -41,9 +41,15 @@ final class BlockEncoder {
   private void addTransaction(Operation last) {
     Operation invocation = last.invocation;
     Outcome outcome = last.outcome;
+    // A client that fails may report only some of the micro-operations that it sent.
+    boolean isOk = outcome == Outcome.OK;
+    Operation source =
+        !isOk && invocation != null && last.microOperationCount < invocation.microOperationCount
+            ? invocation
+            : last;
     builder.beginTransaction(
         outcome == null ? Outcome.INDETERMINATE : outcome,
-        last.process,
+        source.qualifiedProcess,
         last.sweepKind,
         invocation == null ? Timing.NO_START : getStartStamp(invocation, last),
         outcome == null
@@ -55,13 +61,7 @@ final class BlockEncoder {
           invocation.time / NANOS_PER_MICRO,
           hasLatency ? (last.time - invocation.time) / NANOS_PER_MICRO : Timing.UNKNOWN);
     }
-    // A client that fails may report only some of the micro-operations that it sent.
-    boolean isOk = outcome == Outcome.OK;
-    addMicroOperations(
-        !isOk && invocation != null && last.microOperationCount < invocation.microOperationCount
-            ? invocation
-            : last,
-        isOk);
+    addMicroOperations(source, isOk);
   }
 
   /** {@code :time} can go backwards, and a transaction must not precede itself. */

@@ -99,6 +99,7 @@ final class Chunk {
     }
     for (Operation operation : operations.subList(0, operationCount)) {
       operation.process = translateValue(operation.process, codes);
+      operation.qualifiedProcess = translateValue(operation.qualifiedProcess, codes);
     }
   }
 

@@ -34,16 +34,19 @@ final class InputDecoder {
     String magic = peekMagic(input);
     if (magic.startsWith("1f8b")) {
       // The JDK's GZIPInputStream takes a member with a damaged header for the end of the input.
-      return GzipCompressorInputStream.builder()
-          .setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES))
-          .setDecompressConcatenated(true)
-          .get();
+      return new DecompressedStream(
+          "gzip",
+          () ->
+              GzipCompressorInputStream.builder()
+                  .setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES))
+                  .setDecompressConcatenated(true)
+                  .get());
     }
     boolean isSkippableFrame = magic.startsWith("5") && magic.endsWith("2a4d18");
     if (!magic.equals("28b52ffd") && !isSkippableFrame) {
       return input;
     }
-    return new ZstdInputStreamNoFinalizer(input);
+    return new DecompressedStream("zstd", () -> new ZstdInputStreamNoFinalizer(input));
   }
 
   private static String peekMagic(PushbackInputStream input) throws IOException {

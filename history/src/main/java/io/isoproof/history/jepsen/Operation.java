@@ -43,7 +43,16 @@ final class Operation {
   @Nullable Outcome outcome;
 
   SweepKind sweepKind = SweepKind.NONE;
+
+  /** The KEY of a value of the form {@code [KEY LIST]}. */
+  @Nullable String independentKey;
+
+  /** Pairs a completion with its invocation. */
   long process;
+
+  /** The process that the history stores: {@code [KEY process]} with an {@link #independentKey}. */
+  long qualifiedProcess;
+
   long time;
   long index;
 
@@ -79,6 +88,7 @@ final class Operation {
     function = null;
     outcome = null;
     sweepKind = SweepKind.NONE;
+    independentKey = null;
     process = DEFAULT_PROCESS;
     time = ABSENT;
     index = ABSENT;
@@ -163,6 +173,7 @@ final class Operation {
     copy.function = function;
     copy.sweepKind = sweepKind;
     copy.process = process;
+    copy.qualifiedProcess = qualifiedProcess;
     copy.time = time;
     copy.index = index;
     return copy;

@@ -108,6 +108,7 @@ final class OperationParser {
       chunk.gapMarkerLines.add(operation.line);
     } else if (processName != NEMESIS) {
       validateClientOperation(operation);
+      operation.qualifiedProcess = valueParser.qualifyCode(operation, operation.process);
       chunk.operationCount++;
     }
   }

@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses an operation's {@code :value} as a list of micro-operations. A later field may show that
+ * Parses an operation's {@code :value} as a list of micro-operations, or as the tuple {@code [KEY
+ * LIST]} of {@code jepsen.independent}. A later field may show that
  * the operation may have any value, so a value of another shape is an error only in {@link
  * #validateLastValue}. The thread that owns the chunk owns the parser.
  */
@@ -43,7 +44,8 @@ final class ValueParser {
     }
     int start = scanner.position;
     int startLine = scanner.lineOffset;
-    operation.hasValue = parseMicroOperations(operation);
+    operation.hasValue =
+        parseMicroOperations(operation) || (!foundFunction && parseTuple(operation, start, startLine));
     if (operation.hasValue) {
       operation.wordEnd = words.size();
       operation.hashRequests();
@@ -90,6 +92,51 @@ final class ValueParser {
     boolean isLong =
         INTEGER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE;
     return isLong ? encodeInteger(Long.parseLong(text)) : names.internName(text);
+  }
+
+  /**
+   * Parses the value at {@code start} as {@code [KEY LIST]}. Each KEY has a history of its own, so
+   * the key k of a micro-operation becomes {@code [KEY k]}.
+   */
+  private boolean parseTuple(Operation operation, int start, int startLine) {
+    scanner.rewind(start, startLine);
+    int closer = scanner.enterSequence();
+    if (closer == Scanner.NO_SEQUENCE || !scanner.hasNextElement(closer, true)) {
+      return false;
+    }
+    int keyStart = scanner.position;
+    int keyLine = scanner.lineOffset;
+    scanner.skipValue();
+    mismatchExpectation = null;
+    if (!scanner.hasNextElement(closer, false)
+        || !parseMicroOperations(operation)
+        || scanner.hasNextElement(closer, false)) {
+      if (!foundFunction || mismatchExpectation == null) {
+        scanner.rewind(keyStart, keyLine);
+        recordMismatch(MICRO_OPERATION_EXPECTATION, scanner.findValueStart());
+      }
+      return false;
+    }
+    if (operation.microOperationCount > 0) {
+      int end = scanner.position;
+      int endLine = scanner.lineOffset;
+      scanner.rewind(keyStart, keyLine);
+      operation.independentKey = names.formatValue(parseCode());
+      scanner.rewind(end, endLine);
+      for (int word = operation.wordStart;
+          word < words.size();
+          word = operation.skipMicroOperation(word)) {
+        words.set(word, qualifyCode(operation, words.getLong(word)));
+      }
+    }
+    return true;
+  }
+
+  /** Returns the code of {@code [KEY code]} if the operation's value is a tuple, or else {@code code}. */
+  long qualifyCode(Operation operation, long code) {
+    return operation.independentKey == null
+        ? code
+        : names.internName("[" + operation.independentKey + " " + names.formatValue(code) + "]");
   }
 
   private boolean parseMicroOperations(Operation operation) {

@@ -143,6 +143,50 @@ class JepsenSyntaxTest {
   }
 
   @Test
+  void namesTheCauseOfTruncatedCompressedInput() throws IOException {
+    for (byte[] compressed : List.of(compressGzip(EDN), Zstd.compress(EDN.getBytes(UTF_8)))) {
+      for (int length = 4; length < compressed.length; length++) {
+        byte[] input = Arrays.copyOf(compressed, length);
+        assertThatThrownBy(() -> readBytes(input, LARGE_CHUNK_BYTES, null, null), "length %d", length)
+            .hasMessageMatching("cannot decompress the (gzip|zstd) input: .*(?i:truncated).*");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {:type :ok, :value [7 [[:append :x 1] [:r 2 [3]]]]}      | OK [7 :x]+1 [7 2]=[3]
+          {:type :ok, :value ([:a 1N] ([:r 2 nil]))}               | OK [[:a 1] 2]=[]
+          {:type :ok, :value [:append [[:append 1 2]]]}            | OK [:append 1]+2
+          {:type :ok, :value [nil []]}                             | OK
+          {"type":"ok", "value":["a", [["append", 1, 2]]]}         | OK ["a" 1]+2
+          {:type :invoke, :value [7 [[:append 1 2]]]} {:type :info} | INDETERMINATE [7 1]+2
+          """)
+  void qualifiesTheKeysOfAnIndependentTuple(String text, String expectedTransaction) throws IOException {
+    assertThat(describeText(text)).containsExactly(expectedTransaction);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {:type :ok, :value [7 [1 2]]}                   | but found '7 [1 2]]}'
+          {:type :ok, :value [7 [[:r 1 nil] [:w 1 2]]]}   | but found '[:w 1 2]]]}'
+          {:type :ok, :value [7 [[:r 1 5]]]}              | but found '[:r 1 5]]]}'
+          {:type :ok, :value [7 [[:r 1 nil]] 8]}          | but found '7 [[:r 1 nil]] 8]}'
+          {:type :ok, :value [[:append 1] [[:r 1 nil]]]}  | but found '[:append 1] [[:r 1 nil]]'
+          {:type :invoke, :value [7 [[:r 1]]]} {:type :ok, :value [8 [[:r 1]]]} | differ from those of its invocation
+          """)
+  void rejectsAMalformedIndependentTuple(String text, String expectedMessage) {
+    assertThatThrownBy(() -> describeText(text)).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
   void readsEachFormOfAnEmptyRead() throws IOException {
     assertThat(describeText("{:type :ok :value [[:r :a nil] [:r :b []] [:r :c]]}"))
         .containsExactly("OK :a=[] :b=[] :c=[]");
