@@ -15,7 +15,8 @@ final class FileErrors {
   static BadInputException createBadInput(Path path, Exception exception) {
     String cause =
         switch (exception) {
-          case UncheckedIOException wrapper -> ErrorMessages.describeError(wrapper) + ": " + wrapper.getCause();
+          case UncheckedIOException wrapper ->
+              ErrorMessages.describeError(wrapper) + ": " + wrapper.getCause();
           case NoSuchFileException _ -> "no such file or directory";
           case AccessDeniedException _ -> "permission denied";
           case FileAlreadyExistsException _ -> "exists and is not a directory";

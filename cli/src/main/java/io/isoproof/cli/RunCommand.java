@@ -2,6 +2,7 @@ package io.isoproof.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isoproof.coordinator.host.PluginOptionValidator;
 import io.isoproof.coordinator.launch.RunPreparation;
 import io.isoproof.report.JunitXml;
 import io.isoproof.run.config.ScheduleFormatter;
@@ -150,6 +151,7 @@ final class RunCommand implements Callable<Integer> {
         () -> {
           TestFile test = parseTestFile();
           if (dryRun) {
+            PluginOptionValidator.validateOptions(test);
             System.out.print(ScheduleFormatter.formatSchedule(test.configuration()));
             return 0;
           }

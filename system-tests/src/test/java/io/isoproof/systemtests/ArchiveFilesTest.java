@@ -13,11 +13,13 @@ import org.junit.jupiter.api.io.TempDir;
 class ArchiveFilesTest {
   /** Matches a relative path that starts with a top-level directory of the checkout. */
   private static final Pattern PATH =
-      Pattern.compile("(?<![\\w/.])(\\.ci|bin|conf|deploy|docs|examples|journal|tools)/([\\w./-]*\\w)?");
+      Pattern.compile(
+          "(?<![\\w/.])(\\.ci|bin|conf|deploy|docs|examples|journal|tools)/([\\w./-]*\\w)?");
 
   @Test
   void readmeNamesOnlyFilesOfTheArchive(@TempDir Path directory) throws Exception {
-    assumeTrue(Files.exists(IsoproofProcess.HOME.resolve(".git")), "bin/package needs a Git checkout");
+    assumeTrue(
+        Files.exists(IsoproofProcess.HOME.resolve(".git")), "bin/package needs a Git checkout");
     ProcessBuilder script =
         new ProcessBuilder(IsoproofProcess.HOME.resolve("bin/build-archive-files").toString(), ".");
     try (IsoproofProcess process = IsoproofProcess.startProcess(directory, script)) {

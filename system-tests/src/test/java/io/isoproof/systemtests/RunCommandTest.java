@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RunCommandTest {
@@ -54,6 +55,30 @@ class RunCommandTest {
             IsoproofProcess.runCommand(directory, "run", nightly, "--dry-run", "--replay", file)
                 .standardOutput())
         .isEqualTo(schedule);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {options: {bug-probability: 7}}                                 | bug-probability
+          {clusters: 2, cluster-options: {c2: {bug-probability: NaN}}}    | bug-probability
+          {plugin: mongodb, options: {cache-size-mb: 1}}                  | cache-size-mb
+          {plugin: postgresql, options: {read-from: all}}                 | replicas refuse serializable
+          {plugin: mariadb, options: {server-arguments: --log-error=a}}   | hides the server's log
+          {plugin: external, options: {client-command: cat}}              | cannot start nodes
+          {plugin: external, attach: ["127.0.0.1:1"], options: {client-command: cat, non-voting-nodes: n2}} | non-voting-nodes
+          """)
+  void dryRunRefusesAnInvalidPluginOption(String databaseSection, String expectedMessage)
+      throws Exception {
+    Files.writeString(directory.resolve("test.yaml"), "faults: none\ndatabase: " + databaseSection);
+
+    IsoproofProcess.Result result =
+        IsoproofProcess.runCommand(directory, "run", "test.yaml", "--dry-run");
+
+    assertThat(result.exitCode()).isEqualTo(254);
+    assertThat(result.standardError()).contains(expectedMessage);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.coordinator.run.DatabaseAccess;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
@@ -29,6 +30,7 @@ final class PluginDatabaseAccess implements DatabaseAccess {
 
   private final boolean requiresOnePrimary;
   private final RunAssignment assignment;
+  private final List<Cluster> clusters = new ArrayList<>();
   private final List<Database> databases = new ArrayList<>();
   private final List<List<List<String>>> voterGroupsByCluster = new ArrayList<>();
   private final SecretRedactor redactor;
@@ -56,13 +58,34 @@ final class PluginDatabaseAccess implements DatabaseAccess {
     try {
       for (int index = 0; index < run.configuration().database().countClusters(); index++) {
         Cluster cluster = assignment.createCluster(index, options);
+        clusters.add(cluster);
         databases.add(DatabaseHandles.openDatabase(plugin, cluster));
         voterGroupsByCluster.add(
             plugin.getVoterGroups(cluster).stream().map(PluginDatabaseAccess::listNames).toList());
       }
     } catch (IllegalArgumentException e) {
-      throw new ConfigurationException(redactSecrets("database: " + e.getMessage()), e);
+      throw createOptionError(e);
     }
+  }
+
+  /** Throws for an option that the plugin's launcher refuses on an agent with the same options. */
+  void validateLauncherOptions() {
+    try {
+      for (Cluster cluster : clusters) {
+        if (plugin.createLauncher(cluster).isEmpty()) {
+          throw new IllegalArgumentException(
+              "plugin '%s' cannot start nodes with these options. Set the option that starts a node, or list running nodes in 'attach'."
+                  .formatted(plugin.getName()));
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      throw createOptionError(e);
+    }
+  }
+
+  private ConfigurationException createOptionError(IllegalArgumentException cause) {
+    return new ConfigurationException(
+        redactSecrets("database: " + ErrorMessages.describeError(cause)), cause);
   }
 
   @Override

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Parses an operation's {@code :value} as a list of micro-operations, or as the tuple {@code [KEY
- * LIST]} of {@code jepsen.independent}. A later field may show that
- * the operation may have any value, so a value of another shape is an error only in {@link
- * #validateLastValue}. The thread that owns the chunk owns the parser.
+ * LIST]} of {@code jepsen.independent}. A later field may show that the operation may have any
+ * value, so a value of another shape is an error only in {@link #validateLastValue}. The thread
+ * that owns the chunk owns the parser.
  */
 final class ValueParser {
   static final int MAX_NAME_BYTES = 64 << 10;
@@ -45,7 +45,8 @@ final class ValueParser {
     int start = scanner.position;
     int startLine = scanner.lineOffset;
     operation.hasValue =
-        parseMicroOperations(operation) || (!foundFunction && parseTuple(operation, start, startLine));
+        parseMicroOperations(operation)
+            || (!foundFunction && parseTuple(operation, start, startLine));
     if (operation.hasValue) {
       operation.wordEnd = words.size();
       operation.hashRequests();
@@ -132,7 +133,10 @@ final class ValueParser {
     return true;
   }
 
-  /** Returns the code of {@code [KEY code]} if the operation's value is a tuple, or else {@code code}. */
+  /**
+   * Returns the code of {@code [KEY code]} if the operation's value is a tuple, or else {@code
+   * code}.
+   */
   long qualifyCode(Operation operation, long code) {
     return operation.independentKey == null
         ? code

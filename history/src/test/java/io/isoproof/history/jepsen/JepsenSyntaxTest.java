@@ -147,7 +147,8 @@ class JepsenSyntaxTest {
     for (byte[] compressed : List.of(compressGzip(EDN), Zstd.compress(EDN.getBytes(UTF_8)))) {
       for (int length = 4; length < compressed.length; length++) {
         byte[] input = Arrays.copyOf(compressed, length);
-        assertThatThrownBy(() -> readBytes(input, LARGE_CHUNK_BYTES, null, null), "length %d", length)
+        assertThatThrownBy(
+                () -> readBytes(input, LARGE_CHUNK_BYTES, null, null), "length %d", length)
             .hasMessageMatching("cannot decompress the (gzip|zstd) input: .*(?i:truncated).*");
       }
     }
@@ -166,7 +167,8 @@ class JepsenSyntaxTest {
           {"type":"ok", "value":["a", [["append", 1, 2]]]}         | OK ["a" 1]+2
           {:type :invoke, :value [7 [[:append 1 2]]]} {:type :info} | INDETERMINATE [7 1]+2
           """)
-  void qualifiesTheKeysOfAnIndependentTuple(String text, String expectedTransaction) throws IOException {
+  void qualifiesTheKeysOfAnIndependentTuple(String text, String expectedTransaction)
+      throws IOException {
     assertThat(describeText(text)).containsExactly(expectedTransaction);
   }
 

@@ -43,7 +43,14 @@ class IndependentHistoryTest {
   void keysShareNeitherListsNorProcessOrder() throws Exception {
     writeEachForm(VALID_HISTORY);
 
-    runCommand(0, "check", "-c=strong-session-serializable", "history.edn", "imported", "exported.edn", "exported.json");
+    runCommand(
+        0,
+        "check",
+        "-c=strong-session-serializable",
+        "history.edn",
+        "imported",
+        "exported.edn",
+        "exported.json");
   }
 
   @Test

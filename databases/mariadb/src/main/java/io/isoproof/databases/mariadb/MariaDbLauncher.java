@@ -23,6 +23,11 @@ record MariaDbLauncher(Cluster cluster, Installation installation) implements No
   private static final int INCREMENTAL_TRANSFER_PORT_OFFSET = 2;
   private static final int SNAPSHOT_TRANSFER_PORT_OFFSET = 3;
 
+  MariaDbLauncher {
+    // Refuses invalid arguments before a node starts, and in a dry run.
+    var _ = CommonOptions.getServerArguments(cluster, LOG_REDIRECTION);
+  }
+
   @Override
   public NodeCommand prepareStart(Node node, Path directory, boolean firstStart)
       throws IOException {

@@ -23,11 +23,15 @@ final class MongoDbLauncher implements NodeLauncher {
   private final Cluster cluster;
   private final Topology topology;
   private final Installation installation;
+  private final int cacheSizeMegabytes;
+  private final List<String> serverArguments;
 
   MongoDbLauncher(Cluster cluster) {
     this.cluster = cluster;
     topology = Topology.planTopology(cluster);
     installation = Installation.selectInstallation(MongoDbPlugin.NAME, cluster);
+    cacheSizeMegabytes = CommonOptions.getInteger(cluster, MongoDbPlugin.CACHE_SIZE, 256);
+    serverArguments = CommonOptions.getServerArguments(cluster, LOG_REDIRECTION);
   }
 
   @Override
@@ -61,9 +65,7 @@ final class MongoDbLauncher implements NodeLauncher {
     arguments.add(installation.requireFile("bin/mongod"));
     arguments.add("--replSet=" + replicaSet.name());
     arguments.add("--dbpath=" + directory);
-    arguments.add(
-        "--wiredTigerCacheSizeGB="
-            + CommonOptions.getInteger(cluster, MongoDbPlugin.CACHE_SIZE, 256) / 1024.0);
+    arguments.add("--wiredTigerCacheSizeGB=" + cacheSizeMegabytes / 1024.0);
     switch (replicaSet.role()) {
       case CONFIG_SERVER -> arguments.add("--configsvr");
       case SHARD -> arguments.add("--shardsvr");
@@ -72,7 +74,7 @@ final class MongoDbLauncher implements NodeLauncher {
     if (hasQuiescePeriod()) {
       arguments.add("--setParameter=shutdownTimeoutMillisForSignaledShutdown=1000");
     }
-    arguments.addAll(CommonOptions.getServerArguments(cluster, LOG_REDIRECTION));
+    arguments.addAll(serverArguments);
   }
 
   private void addRouterArguments(List<String> arguments) throws IOException {

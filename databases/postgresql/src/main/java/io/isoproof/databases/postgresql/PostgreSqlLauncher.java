@@ -26,6 +26,11 @@ record PostgreSqlLauncher(Cluster cluster, Installation installation) implements
   /** PostgreSQL's default, which remains as a reserve for the senders of crashed replicas. */
   private static final int DEFAULT_REPLICATION_LIMIT = 10;
 
+  PostgreSqlLauncher {
+    // Refuses invalid arguments before a node starts, and in a dry run.
+    var _ = CommonOptions.getServerArguments(cluster, LOG_REDIRECTION);
+  }
+
   @Override
   public NodeCommand prepareStart(Node node, Path directory, boolean firstStart)
       throws IOException {
