@@ -25,6 +25,25 @@ public record CheckStatistics(
     long unreadAppendCount,
     long dependencyCount,
     long staleReadCount) {
+  public static final CheckStatistics ZERO =
+      new CheckStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  /** Returns the statistics of two histories that share no key. */
+  public CheckStatistics addCounts(CheckStatistics other) {
+    return new CheckStatistics(
+        transactionCount + other.transactionCount,
+        okCount + other.okCount,
+        failCount + other.failCount,
+        indeterminateCount + other.indeterminateCount,
+        indeterminateCommittedCount + other.indeterminateCommittedCount,
+        sweepTransactionCount + other.sweepTransactionCount,
+        keyCount + other.keyCount,
+        readCount + other.readCount,
+        appendCount + other.appendCount,
+        unreadAppendCount + other.unreadAppendCount,
+        dependencyCount + other.dependencyCount,
+        staleReadCount + other.staleReadCount);
+  }
 
   /** Returns the fraction of reads that raced with an append to their key, from 0 to 1. */
   public double getContention() {

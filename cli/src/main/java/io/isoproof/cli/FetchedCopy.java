@@ -21,9 +21,7 @@ final class FetchedCopy {
       if (!RunHistory.isRunDirectory(directory)
           || !files.readManifest().usesFleet()
           || files.readOutcome().filter(outcome -> !outcome.completeRecorders().isEmpty()).isEmpty()
-          || !ResultsJson.readWithoutProofs(directory.resolve(ResultsJson.FILE_NAME))
-              .path("gaps")
-              .isEmpty()) {
+          || !ResultsJson.readResults(directory).gaps().isEmpty()) {
         return Optional.empty();
       }
     } catch (IOException _) {

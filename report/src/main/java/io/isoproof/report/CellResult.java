@@ -1,7 +1,6 @@
 package io.isoproof.report;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.run.outcome.RunOutcome;
@@ -14,24 +13,23 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of one cell of a run.
  *
- * @param results the cell's results.json without {@code anomalies}, or a missing node if the cell
- *     has no result. Then {@code kind} is not a verdict of valid
+ * @param results null if the cell has no result. Then {@code kind} is not a verdict of valid
  * @param shortestProofs the shortest proof of each forbidden type, with its path in the cell
  */
 public record CellResult(
     Cell cell,
     RunOutcome.Kind kind,
     String reason,
-    JsonNode results,
+    @Nullable RunResults results,
     List<ProofFile> shortestProofs) {
   /** Returns the result of a new check of the cell's history. */
   public static CellResult createFromReport(Cell cell, CheckReport report) {
@@ -47,7 +45,7 @@ public record CellResult(
         cell,
         report.getKind(),
         report.result().reason(),
-        ResultsJson.encodeWithoutProofs(report),
+        RunResults.summarizeReport(report),
         report.listShortestProofs());
   }
 
@@ -57,7 +55,7 @@ public record CellResult(
   }
 
   private static CellResult createMissing(Cell cell, RunOutcome.Kind kind, String reason) {
-    return new CellResult(cell, kind, reason, MissingNode.getInstance(), List.of());
+    return new CellResult(cell, kind, reason, null, List.of());
   }
 
   /**
@@ -103,22 +101,20 @@ public record CellResult(
   public static CellResult readResult(
       Cell cell, RunFiles run, RunOutcome.Kind kind, String reason) {
     Path directory = run.resolveCell(cell).directory();
-    JsonNode results;
-    try {
-      results = ResultsJson.readWithoutProofs(directory.resolve(ResultsJson.FILE_NAME));
-    } catch (IOException _) {
-      results = MissingNode.getInstance();
-    }
-    RunOutcome.Kind storedKind =
-        RunOutcome.Kind.findByKeyword(results.path("outcome").asText()).orElse(null);
-    if (storedKind != null
-        && results.at("/run/id").asText().equals(cell.runId())
+    RunResults results =
+        ResultsJson.findResults(directory)
+            .filter(
+                stored ->
+                    stored.details() != null && stored.details().run().id().equals(cell.runId()))
+            .orElse(null);
+    if (results != null
         && kind != RunOutcome.Kind.BAD_INPUT
-        && RunOutcome.Kind.selectDecisive(Stream.of(kind, storedKind)) == storedKind) {
+        && RunOutcome.Kind.selectDecisive(Stream.of(kind, results.outcome()))
+            == results.outcome()) {
       return new CellResult(
           cell,
-          storedKind,
-          results.path("reason").asText(),
+          results.outcome(),
+          results.reason(),
           results,
           readShortestProofs(results, directory));
     }
@@ -133,14 +129,11 @@ public record CellResult(
     };
   }
 
-  private static List<ProofFile> readShortestProofs(JsonNode results, Path directory) {
+  private static List<ProofFile> readShortestProofs(RunResults results, Path directory) {
     List<ProofFile> files = new ArrayList<>();
-    for (JsonNode type : results.path("anomaly-types")) {
-      String pattern = Pattern.quote(ProofFile.DIRECTORY + "/" + type.asText()) + "-\\d+\\.json";
-      results
-          .path(ResultsJson.PROOF_FILES_FIELD)
-          .propertyStream()
-          .map(Map.Entry::getKey)
+    for (AnomalyType type : results.anomalyTypes()) {
+      String pattern = Pattern.quote(ProofFile.DIRECTORY + "/" + type) + "-\\d+\\.json";
+      results.proofFiles().keySet().stream()
           .filter(path -> path.matches(pattern))
           .flatMap(path -> readProof(directory, path).stream())
           .findFirst()
@@ -159,7 +152,15 @@ public record CellResult(
   }
 
   public boolean hasResults() {
-    return !results.isMissingNode();
+    return results != null;
+  }
+
+  Optional<RunResults> findResults() {
+    return Optional.ofNullable(results);
+  }
+
+  Optional<RunDetails> findDetails() {
+    return findResults().flatMap(RunResults::findDetails);
   }
 
   public String formatOutcome() {

@@ -3,16 +3,13 @@ package io.isoproof.report;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.Proof;
-import io.isoproof.proof.json.JsonDocuments;
 import io.isoproof.run.log.ClusterSwept;
-import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.CheckOutcome;
-import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.ProofClusters;
-import io.isoproof.run.outcome.RunEvidence;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ClusterNames;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,37 +57,13 @@ public record CheckReport(
   }
 
   @Override
-  public Optional<String> findTestName() {
-    return runLog.findRunStart().map(start -> start.configuration().name());
-  }
-
-  @Override
-  public List<FaultRecord> listFaults() {
-    return runLog.getFaults();
-  }
-
-  @Override
-  public List<HealthCheck> listHealthChecks() {
-    return outcome.run() == null ? List.of() : outcome.run().health();
-  }
-
-  @Override
-  public UnplannedEvents getUnplannedEvents() {
-    return UnplannedEvents.collectEvents(runLog);
+  public Optional<RunDetails> findDetails() {
+    return Optional.ofNullable(outcome.run()).map(run -> RunDetails.collectDetails(this, run));
   }
 
   @Override
   public Map<String, String> describeRun() {
-    RunEvidence run = outcome.run();
-    return run == null
-        ? Map.of()
-        : new RunFacts(
-                run.duration(),
-                WorkloadRate.measureRate(this, run),
-                run.coverage(),
-                run.health(),
-                skewBound)
-            .describeFacts(describeSweep(), getUnplannedEvents());
+    return findDetails().map(details -> details.describeFacts(describeSweep())).orElse(Map.of());
   }
 
   private String describeSweep() {
@@ -116,13 +89,12 @@ public record CheckReport(
 
   @Override
   public List<ClusterRow> listClusters() {
-    return outcome.run() == null
-            || runLog
-                .findRunStart()
-                .filter(start -> start.configuration().database().namesClusters())
-                .isEmpty()
-        ? List.of()
-        : outcome.run().clusters().stream().map(ClusterRow::new).toList();
+    return runLog
+        .findRunStart()
+        .filter(start -> start.configuration().database().namesClusters())
+        .flatMap(_ -> findDetails())
+        .map(RunDetails::clusters)
+        .orElse(List.of());
   }
 
   /**
@@ -144,8 +116,10 @@ public record CheckReport(
   }
 
   @Override
-  public JsonDocuments.Content createJson() {
-    return ResultsJson.addProofs(ResultsJson.encodeWithoutProofs(this), this);
+  public Map<String, String> computeProofDigests() {
+    Map<String, String> digests = new LinkedHashMap<>();
+    listAllProofFiles().forEach(file -> digests.put(file.path(), file.computeDigest()));
+    return digests;
   }
 
   @Override

@@ -1,10 +1,13 @@
 package io.isoproof.report;
 
-import io.isoproof.run.outcome.ClusterOutcome;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.isoproof.run.outcome.Coverage;
+import io.isoproof.run.outcome.RunEvidence;
 import io.isoproof.run.outcome.RunOutcome;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -14,31 +17,37 @@ import org.jspecify.annotations.Nullable;
  * @param cell null in the report of a single history
  * @param outcome the keyword of an outcome, or {@code undecided}
  * @param coverage null if the cluster's cell has no result
- * @param proofs the paths of its proofs, in the report of a run with cells
+ * @param proofs the paths of its proofs, if the run has several clusters
  */
 public record ClusterRow(
     String name,
-    @Nullable String cell,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell,
     String outcome,
     String reason,
     @Nullable Coverage coverage,
     int nodeCount,
     long readNodeCount,
     List<String> proofs) {
-  public ClusterRow {
-    proofs = Objects.requireNonNullElse(proofs, List.of());
-  }
-
-  ClusterRow(ClusterOutcome cluster) {
-    this(
-        cluster.name(),
-        null,
-        cluster.formatOutcome(),
-        cluster.formatReason(),
-        cluster.coverage(),
-        cluster.nodeCount(),
-        cluster.readNodeCount(),
-        List.of());
+  static List<ClusterRow> listRows(CheckReport report, RunEvidence evidence) {
+    Map<String, List<String>> pathsByCluster = new HashMap<>();
+    for (ProofFile file : report.listProofFiles()) {
+      for (String name : report.listClusterNames(file)) {
+        pathsByCluster.computeIfAbsent(name, _ -> new ArrayList<>()).add(file.path());
+      }
+    }
+    return evidence.clusters().stream()
+        .map(
+            cluster ->
+                new ClusterRow(
+                    cluster.name(),
+                    null,
+                    cluster.formatOutcome(),
+                    cluster.formatReason(),
+                    cluster.coverage(),
+                    cluster.nodeCount(),
+                    cluster.readNodeCount(),
+                    pathsByCluster.getOrDefault(cluster.name(), List.of())))
+        .toList();
   }
 
   /** Returns empty if the cluster is undecided. */

@@ -105,8 +105,9 @@ public final class JunitXml {
     result.gaps().forEach(gap -> detail.append(gap.description()).append('\n'));
     report.listShortestProofs().forEach(file -> detail.append(report.explainProof(file)));
     report
-        .getUnplannedEvents()
-        .describeEvents()
+        .findDetails()
+        .map(UnplannedEvents::describeEvents)
+        .orElse(Map.of())
         .forEach((label, events) -> detail.append("\n").append(label).append(": ").append(events));
     Status status =
         switch (result.verdict()) {

@@ -1,9 +1,5 @@
 package io.isoproof.report;
 
-import static io.isoproof.report.ResultsJson.DECODER;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.CheckStatistics;
 import io.isoproof.checker.Verdict;
@@ -12,9 +8,6 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ViolatedModels;
-import io.isoproof.proof.json.JsonDocuments;
-import io.isoproof.run.log.FaultRecord;
-import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.state.RunManifest;
 import java.util.ArrayList;
@@ -24,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The report of a run with cells, made from the results of the cells. Immutable. */
@@ -34,10 +28,7 @@ public final class MergedReport implements Report {
   private final String historyPath;
   private final RunManifest manifest;
   private final List<CellResult> cells;
-  private final ResultsMerger merger;
-  private final ObjectNode runFields;
-  private final List<FaultRecord> faults;
-  private final List<ClusterRow> clusters;
+  private final RunDetails details;
   private final List<ProofFile> proofFiles;
   private final MergedOutcome outcome;
   private final CheckResult result;
@@ -55,10 +46,7 @@ public final class MergedReport implements Report {
     this.historyPath = historyPath;
     this.manifest = manifest;
     this.cells = List.copyOf(cells);
-    merger = new ResultsMerger(manifest, cells);
-    runFields = merger.mergeRunFields();
-    faults = decodeArray(runFields.path("faults"), FaultRecord.class);
-    clusters = decodeArray(runFields.path("clusters"), ClusterRow.class);
+    details = new DetailsMerger(manifest, cells).mergeDetails();
     proofFiles =
         cells.stream()
             .flatMap(
@@ -67,27 +55,23 @@ public final class MergedReport implements Report {
                         .map(file -> new ProofFile(cell.resolvePath(file.path()), file.proof())))
             .sorted(Comparator.comparingInt(file -> file.proof().transactions().size()))
             .toList();
-    long lostMachineCount = runFields.path(ResultsMerger.LOST_MACHINE_COUNT_FIELD).asLong();
-    long maxLostCount =
-        manifest
-            .configuration()
-            .resolveMaxLostCount(runFields.path(ResultsMerger.MACHINE_COUNT_FIELD).asLong());
+    long lostMachineCount = details.lostNodeMachineCount();
+    long maxLostCount = manifest.configuration().resolveMaxLostCount(details.nodeMachineCount());
     outcome = MergedOutcome.decideOutcome(cells, lostMachineCount, maxLostCount);
     result = mergeCheckResults().withUnknownModels(_ -> lostMachineCount > maxLostCount);
   }
 
   private CheckResult mergeCheckResults() {
     List<ConsistencyModel> models =
-        merger
-            .streamValues("consistency-models")
+        streamResults()
             .findFirst()
-            .map(names -> decodeArray(names, ConsistencyModel.class))
+            .map(RunResults::consistencyModels)
             .orElse(manifest.configuration().consistencyModels());
     List<ConsistencyModel> violatedModels =
-        Stream.of("not", "also-not")
-            .flatMap(field -> streamElements(field, ConsistencyModel.class))
+        streamResults()
+            .flatMap(cell -> Stream.concat(cell.not().stream(), cell.alsoNot().stream()))
             .toList();
-    Map<AnomalyType, List<Proof>> proofs = collectTypes("anomaly-types");
+    Map<AnomalyType, List<Proof>> proofs = collectTypes(RunResults::anomalyTypes);
     listShortestProofs().forEach(file -> proofs.put(file.proof().type(), List.of(file.proof())));
     CheckResult merged =
         new CheckResult(
@@ -95,38 +79,42 @@ public final class MergedReport implements Report {
             outcome.reason(),
             models,
             proofs,
-            collectTypes("permitted-anomaly-types"),
+            collectTypes(RunResults::permittedAnomalyTypes),
             ViolatedModels.of(violatedModels::contains, models),
             mergeModelVerdicts(),
             cells.stream().flatMap(MergedReport::streamGaps).toList(),
-            DECODER.convertValue(merger.sumCounts("statistics"), CheckStatistics.class));
+            streamResults()
+                .map(RunResults::statistics)
+                .reduce(CheckStatistics.ZERO, CheckStatistics::addCounts));
     return outcome.kind() == Kind.UNKNOWN || outcome.kind() == Kind.BAD_INPUT
         ? merged.withUnknownVerdict(outcome.reason())
         : merged;
   }
 
-  /** Returns the types in the arrays {@code field}, without proofs. */
-  private Map<AnomalyType, List<Proof>> collectTypes(String field) {
+  /** Returns the types in {@code field} of any cell, without proofs. */
+  private Map<AnomalyType, List<Proof>> collectTypes(
+      Function<RunResults, List<AnomalyType>> field) {
     Map<AnomalyType, List<Proof>> proofs = new EnumMap<>(AnomalyType.class);
-    streamElements(field, AnomalyType.class).forEach(type -> proofs.put(type, List.of()));
+    streamResults().map(field).flatMap(List::stream).forEach(type -> proofs.put(type, List.of()));
     return proofs;
   }
 
   /** A model is valid only if it is valid in every cell. */
   private Map<ConsistencyModel, Verdict> mergeModelVerdicts() {
     Map<ConsistencyModel, Verdict> verdicts = new LinkedHashMap<>();
-    merger
-        .streamValues("model-verdicts")
-        .flatMap(JsonNode::propertyStream)
-        .map(Map.Entry::getKey)
+    streamResults()
+        .flatMap(cell -> cell.modelVerdicts().keySet().stream())
         .distinct()
         .forEach(
             model ->
                 verdicts.put(
-                    ConsistencyModel.parseName(model),
+                    model,
                     cells.stream()
-                        .map(cell -> cell.results().path("model-verdicts").path(model))
-                        .map(ResultsJson::decodeVerdict)
+                        .map(
+                            cell ->
+                                cell.findResults()
+                                    .map(results -> results.modelVerdicts().get(model))
+                                    .orElse(Verdict.UNKNOWN))
                         .min(Comparator.comparingInt(VERDICT_PRECEDENCE::indexOf))
                         .orElseThrow()));
     return verdicts;
@@ -134,7 +122,7 @@ public final class MergedReport implements Report {
 
   private static Stream<Gap> streamGaps(CellResult cell) {
     String name = cell.cell().name();
-    return decodeArray(cell.results().path("gaps"), Gap.class).stream()
+    return cell.findResults().map(RunResults::gaps).orElse(List.of()).stream()
         .map(
             gap ->
                 new Gap(
@@ -144,12 +132,8 @@ public final class MergedReport implements Report {
                     name + ": " + gap.description()));
   }
 
-  private <T> Stream<T> streamElements(String field, Class<T> type) {
-    return merger.streamValues(field).flatMap(array -> decodeArray(array, type).stream());
-  }
-
-  private static <T> List<T> decodeArray(JsonNode array, Class<T> type) {
-    return array.valueStream().map(element -> DECODER.convertValue(element, type)).toList();
+  private Stream<RunResults> streamResults() {
+    return cells.stream().flatMap(cell -> cell.findResults().stream());
   }
 
   @Override
@@ -168,33 +152,15 @@ public final class MergedReport implements Report {
   }
 
   @Override
-  public Optional<String> findTestName() {
-    return Optional.of(manifest.configuration().name());
-  }
-
-  @Override
-  public List<FaultRecord> listFaults() {
-    return faults;
-  }
-
-  @Override
-  public List<HealthCheck> listHealthChecks() {
-    return decodeArray(runFields.path("health"), HealthCheck.class);
+  public Optional<RunDetails> findDetails() {
+    return Optional.of(details);
   }
 
   @Override
   public Map<String, String> describeRun() {
     Map<String, String> facts = new LinkedHashMap<>();
     facts.put("Cells", describeCells());
-    if (cells.stream().anyMatch(CellResult::hasResults)) {
-      facts.putAll(
-          DECODER
-              .convertValue(runFields, RunFacts.class)
-              .describeFacts(describeSweep(), getUnplannedEvents()));
-      if (runFields.hasNonNull("clock-skew-bound")) {
-        facts.merge(RunFacts.CLOCK_SKEW_LABEL, ", each the highest of any cell", String::concat);
-      }
-    }
+    facts.putAll(details.describeFacts(describeSweep()));
     return facts;
   }
 
@@ -218,19 +184,14 @@ public final class MergedReport implements Report {
     return manifest.configuration().durability()
         ? "read %d of %d nodes"
             .formatted(
-                clusters.stream().mapToLong(ClusterRow::readNodeCount).sum(),
-                clusters.stream().mapToLong(ClusterRow::nodeCount).sum())
+                details.clusters().stream().mapToLong(ClusterRow::readNodeCount).sum(),
+                details.clusters().stream().mapToLong(ClusterRow::nodeCount).sum())
         : "not planned";
   }
 
   @Override
-  public UnplannedEvents getUnplannedEvents() {
-    return DECODER.convertValue(runFields, UnplannedEvents.class);
-  }
-
-  @Override
   public List<ClusterRow> listClusters() {
-    return clusters;
+    return details.clusters();
   }
 
   @Override
@@ -246,14 +207,21 @@ public final class MergedReport implements Report {
 
   @Override
   public List<String> listClusterNames(ProofFile file) {
-    return clusters.stream()
+    return details.clusters().stream()
         .filter(cluster -> cluster.proofs().contains(file.path()))
         .map(ClusterRow::name)
         .toList();
   }
 
   @Override
-  public JsonDocuments.Content createJson() {
-    return ResultsJson.addProofs(ResultsJson.encodeCheckResult(this).setAll(runFields), this);
+  public Map<String, String> computeProofDigests() {
+    Map<String, String> digests = new LinkedHashMap<>();
+    for (CellResult cell : cells) {
+      cell.findResults()
+          .map(RunResults::proofFiles)
+          .orElse(Map.of())
+          .forEach((path, digest) -> digests.put(cell.resolvePath(path), digest));
+    }
+    return digests;
   }
 }

@@ -2,7 +2,6 @@ package io.isoproof.report;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.proof.explain.ProofExplainer;
-import io.isoproof.proof.json.JsonDocuments;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.outcome.HealthCheck;
@@ -27,16 +26,10 @@ public interface Report {
   CheckResult result();
 
   /** Returns empty for a history that no run recorded. */
-  Optional<String> findTestName();
-
-  List<FaultRecord> listFaults();
-
-  List<HealthCheck> listHealthChecks();
+  Optional<RunDetails> findDetails();
 
   /** Returns what a run tested, and its unplanned events, as texts, by their labels. */
   Map<String, String> describeRun();
-
-  UnplannedEvents getUnplannedEvents();
 
   /** Returns a row for each cluster, or none unless the run has several. */
   List<ClusterRow> listClusters();
@@ -50,8 +43,20 @@ public interface Report {
   /** Returns the names of the clusters of the proof, or none unless the run has several. */
   List<String> listClusterNames(ProofFile file);
 
-  /** Returns the content of results.json. */
-  JsonDocuments.Content createJson();
+  /** Returns the digest of every proof, by the path of its file. */
+  Map<String, String> computeProofDigests();
+
+  default Optional<String> findTestName() {
+    return findDetails().map(details -> details.run().name());
+  }
+
+  default List<FaultRecord> listFaults() {
+    return findDetails().map(RunDetails::listFaults).orElse(List.of());
+  }
+
+  default List<HealthCheck> listHealthChecks() {
+    return findDetails().map(RunDetails::health).orElse(List.of());
+  }
 
   /** Returns valid, invalid, unknown, stuck-fault or unhealthy. */
   default String formatOutcome() {

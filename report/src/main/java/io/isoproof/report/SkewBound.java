@@ -29,6 +29,11 @@ public record SkewBound(long medianMicros, long maxMicros) {
                 bounds[bounds.length / 2], Math.max(bounds[bounds.length - 1], uncertaintyMicros)));
   }
 
+  SkewBound computeMaxima(SkewBound other) {
+    return new SkewBound(
+        Math.max(medianMicros, other.medianMicros), Math.max(maxMicros, other.maxMicros));
+  }
+
   String formatSummary() {
     return String.format(
         Locale.ROOT, "median %.2f ms, widest %.2f ms", medianMicros / 1e3, maxMicros / 1e3);

@@ -1,62 +1,50 @@
 package io.isoproof.report;
 
 import io.isoproof.run.config.Quantities;
-import io.isoproof.run.log.ControlRecord.ProcessExited;
-import io.isoproof.run.log.ControlRecord.RecorderReplaced;
 import io.isoproof.run.log.MachineRecord.LostMachine;
 import io.isoproof.run.log.NodeInterval;
-import io.isoproof.run.log.RunLog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.Function;
 
-/**
- * What happened to a run outside its fault schedule. Every output lists it. Each component is the
- * field of results.json with the same name.
- */
-public record UnplannedEvents(
-    List<LostMachine> lostMachines,
-    List<LostMachine> returnedMachines,
-    List<NodeInterval> interruptions,
-    List<RecorderReplaced> recorderReplacements,
-    List<ProcessExited> processExits) {
-  static UnplannedEvents collectEvents(RunLog log) {
-    return new UnplannedEvents(
-        log.getMachines().getLostMachines(),
-        log.getMachines().listReturnedMachines(),
-        log.getNodeTimeline().listInterruptions(),
-        log.getRecorderReplacements(),
-        log.getProcessExits());
-  }
+/** Describes what happened to a run outside its fault schedule. Every output lists it. */
+final class UnplannedEvents {
+  private UnplannedEvents() {}
 
   /** Returns the first few events of each kind that occurred, by a label for the kind. */
-  Map<String, String> describeEvents() {
+  static Map<String, String> describeEvents(RunDetails run) {
     Map<String, String> events = new LinkedHashMap<>();
-    addEvents(events, "Lost machines", lostMachines.stream().map(UnplannedEvents::describeMachine));
+    addEvents(events, "Lost machines", run.lostMachines(), UnplannedEvents::describeMachine);
     addEvents(
         events,
         "Machines that were lost and returned",
-        returnedMachines.stream().map(UnplannedEvents::describeMachine));
+        run.returnedMachines(),
+        UnplannedEvents::describeMachine);
     addEvents(
         events,
         "Unplanned interruptions of the database",
-        interruptions.stream().map(UnplannedEvents::describeInterruption));
+        run.interruptions(),
+        UnplannedEvents::describeInterruption);
     addEvents(
         events,
         "Replacement recorders",
-        recorderReplacements.stream()
-            .map(replaced -> replaced.location().name() + " on " + replaced.location().agent()));
+        run.recorderReplacements(),
+        replaced -> replaced.location().name() + " on " + replaced.location().agent());
     addEvents(
         events,
         "Unplanned process exits",
-        processExits.stream().map(exit -> exit.role() + " " + exit.name()));
+        run.processExits(),
+        exit -> exit.role() + " " + exit.name());
     return events;
   }
 
-  private static void addEvents(
-      Map<String, String> events, String label, Stream<String> descriptions) {
-    List<String> list = descriptions.toList();
+  private static <T> void addEvents(
+      Map<String, String> events,
+      String label,
+      List<CellScoped<T>> values,
+      Function<T, String> formatter) {
+    List<String> list = values.stream().map(CellScoped::value).map(formatter).toList();
     if (!list.isEmpty()) {
       events.put(label, Formats.abbreviateList(list));
     }

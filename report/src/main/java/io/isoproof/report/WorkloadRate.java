@@ -7,7 +7,7 @@ import io.isoproof.run.outcome.RunEvidence;
  *
  * @param planned the test's {@code workload.rate}, or 0 for no limit
  */
-record WorkloadRate(long planned, long actual) {
+public record WorkloadRate(long planned, long actual) {
   static WorkloadRate measureRate(CheckReport report, RunEvidence run) {
     long workloadMillis = run.duration().actualMillis();
     return new WorkloadRate(

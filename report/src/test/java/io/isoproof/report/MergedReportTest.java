@@ -251,12 +251,14 @@ class MergedReportTest {
     RunFiles run = new RunFiles(directory);
     List<CellResult> cells = new ArrayList<>();
     for (Cell cell : manifest.listCells()) {
-      CellResult result = CellResult.readResult(cell, run);
-      ((ObjectNode) result.results())
+      Path file = run.resolveCell(cell).directory().resolve("results.json");
+      ObjectNode results = (ObjectNode) readResults(file.getParent());
+      results
           .putObject("clock-skew-bound")
           .put("median-micros", 1_000 * (cells.size() + 1))
           .put("max-micros", 5_000);
-      cells.add(result);
+      Files.writeString(file, results.toString());
+      cells.add(CellResult.readResult(cell, run));
     }
 
     assertThat(new MergedReport("my run", manifest, cells).describeRun())

@@ -2,11 +2,11 @@ package io.isoproof.coordinator.cell;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.agent.protocol.CoordinatorState;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
 import io.isoproof.report.ResultsJson;
+import io.isoproof.report.RunResults;
 import io.isoproof.report.output.FetchedResults;
 import io.isoproof.run.config.CellConfiguration;
 import io.isoproof.run.config.LocalSettings;
@@ -15,7 +15,6 @@ import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Cell;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.schedule.Keywords;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
@@ -153,13 +152,10 @@ final class CellDirectory {
   /** Returns whether results.json has the outcome {@code kind}, and each of its proofs is here. */
   boolean hasResults(RunOutcome.Kind kind) {
     try {
-      JsonNode results =
-          ResultsJson.readWithoutProofs(files.directory().resolve(ResultsJson.FILE_NAME));
-      return results.path("outcome").asText().equals(Keywords.formatKeyword(kind))
-          && results
-              .path(ResultsJson.PROOF_FILES_FIELD)
-              .propertyStream()
-              .allMatch(proof -> Files.exists(files.directory().resolve(proof.getKey())));
+      RunResults results = ResultsJson.readResults(files.directory());
+      return results.outcome() == kind
+          && results.proofFiles().keySet().stream()
+              .allMatch(path -> Files.exists(files.directory().resolve(path)));
     } catch (IOException _) {
       return false;
     }

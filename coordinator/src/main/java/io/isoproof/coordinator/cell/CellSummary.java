@@ -1,13 +1,14 @@
 package io.isoproof.coordinator.cell;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.report.CellResult;
 import io.isoproof.report.MergedReport;
 import io.isoproof.report.ResultsJson;
+import io.isoproof.report.RunResults;
 import io.isoproof.report.TextReport;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Cell;
+import io.isoproof.run.schedule.Keywords;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
@@ -82,13 +83,12 @@ public final class CellSummary {
 
   /** Returns the outcome in the results.json of {@code run}, which need not have cells. */
   public static RunOutcome readCheckedOutcome(RunFiles run) throws IOException {
-    JsonNode results =
-        ResultsJson.readWithoutProofs(run.directory().resolve(ResultsJson.FILE_NAME));
-    String keyword = results.path("outcome").asText();
+    RunResults results = ResultsJson.readResults(run.directory());
     return new RunOutcome(
-        RunOutcome.Kind.findByKeyword(keyword).orElse(RunOutcome.Kind.UNKNOWN),
+        results.outcome(),
         "%1$s: %2$s\n  %3$s\nResults: %1$s\n"
-            .formatted(run.directory(), keyword, results.path("reason").asText()));
+            .formatted(
+                run.directory(), Keywords.formatKeyword(results.outcome()), results.reason()));
   }
 
   /** Returns names such as {@code cell2/r1}, or none if a cell's history may still need a heal. */

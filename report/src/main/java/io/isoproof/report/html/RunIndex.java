@@ -3,11 +3,6 @@ package io.isoproof.report.html;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.report.ResultsJson;
 import io.isoproof.report.TextFiles;
 import java.io.IOException;
@@ -29,7 +24,6 @@ public final class RunIndex {
   public static final String GENERATOR = "isoproof-run-index";
 
   private static final String DEFAULT_DIRECTORY_NAME = "runs";
-  private static final JsonMapper MAPPER = new JsonMapper();
 
   private final List<RunSummary> runs;
   private final Map<List<String>, RunSummary> firstRunsByTestAndType = new HashMap<>();
@@ -83,8 +77,12 @@ public final class RunIndex {
     try (DirectoryStream<Path> children = Files.newDirectoryStream(directory, RunIndex::isRun)) {
       for (Path child : children) {
         long modifiedMillis = Files.getLastModifiedTime(child).toMillis();
+        String name = child.getFileName().toString();
+        // One missing or damaged file must not hide the other runs.
         runs.add(
-            RunSummary.create(child.getFileName().toString(), readResults(child), modifiedMillis));
+            ResultsJson.findResults(child)
+                .map(results -> RunSummary.summarizeResults(name, results, modifiedMillis))
+                .orElseGet(() -> RunSummary.createUnfinished(name, modifiedMillis)));
       }
     }
     runs.sort(
@@ -96,25 +94,6 @@ public final class RunIndex {
     return Files.isDirectory(path, NOFOLLOW_LINKS)
         && (Files.exists(path.resolve(ResultsJson.FILE_NAME))
             || Files.exists(path.resolve("recorders")));
-  }
-
-  /** One missing or damaged file must not hide the other runs, so its run counts as unfinished. */
-  private static JsonNode readResults(Path runDirectory) {
-    try (JsonParser parser =
-        MAPPER.createParser(runDirectory.resolve(ResultsJson.FILE_NAME).toFile())) {
-      ObjectNode results = MAPPER.createObjectNode();
-      parser.nextToken();
-      // The last field holds the proofs, which can be many megabytes.
-      for (String name = parser.nextFieldName();
-          name != null && !name.equals("anomalies");
-          name = parser.nextFieldName()) {
-        parser.nextToken();
-        results.set(name, parser.readValueAsTree());
-      }
-      return results;
-    } catch (IOException _) {
-      return MissingNode.getInstance();
-    }
   }
 
   private static boolean isGeneratedIndex(Path file) throws IOException {

@@ -1,9 +1,15 @@
 package io.isoproof.report.html;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.checker.Verdict;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.report.RunDetails;
+import io.isoproof.report.RunResults;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.schedule.Keywords;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One row of the index of runs.
@@ -20,24 +26,24 @@ public record RunSummary(
     long stuckFaultCount) {
   static final String UNFINISHED = "unfinished";
 
-  static RunSummary create(String directoryName, JsonNode results, long defaultStartMillis) {
+  static RunSummary summarizeResults(
+      String directoryName, RunResults results, long defaultStartMillis) {
+    Optional<RunDetails> details = results.findDetails();
     return new RunSummary(
         directoryName,
-        results.at("/run/name").asText(),
-        results.at("/run/start-time-millis").asLong(defaultStartMillis),
-        switch (results.path("valid?").asText()) {
-          case "true" -> results.path("outcome").asText("valid");
-          case "false" -> "invalid";
-          case "unknown" -> "unknown";
-          default -> UNFINISHED;
-        },
-        results.at("/statistics/transaction-count").asLong(),
-        results.path("anomaly-types").valueStream().map(JsonNode::asText).toList(),
-        results
-            .path("faults")
-            .valueStream()
-            .filter(fault -> fault.path("state").asText().equals("stuck"))
+        details.map(value -> value.run().name()).orElse(""),
+        details.map(value -> value.run().startTimeMillis()).orElse(defaultStartMillis),
+        Keywords.formatKeyword(
+            results.verdict() == Verdict.VALID ? results.outcome() : results.verdict()),
+        results.statistics().transactionCount(),
+        results.anomalyTypes().stream().map(AnomalyType::toString).toList(),
+        details.map(RunDetails::listFaults).orElse(List.of()).stream()
+            .filter(fault -> fault.state() == FaultState.STUCK)
             .count());
+  }
+
+  static RunSummary createUnfinished(String directoryName, long startMillis) {
+    return new RunSummary(directoryName, "", startMillis, UNFINISHED, 0, List.of(), 0);
   }
 
   /** Returns the relative URL of the run's report, or of its directory if it is unfinished. */

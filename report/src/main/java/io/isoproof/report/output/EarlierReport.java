@@ -1,12 +1,12 @@
 package io.isoproof.report.output;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
+import io.isoproof.checker.Verdict;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.JunitXml;
 import io.isoproof.report.ProofFile;
 import io.isoproof.report.ResultsJson;
+import io.isoproof.report.RunResults;
 import io.isoproof.report.html.HtmlReport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,16 +22,28 @@ import java.util.stream.Stream;
 /**
  * The report that an output directory already has. Its proofs are the files that its results.json
  * lists, if they are unchanged. Every other file in the proof directories is the user's.
+ *
+ * @param verdict unknown if the directory has no results
+ * @param proofDigests the listed digests, by path
  */
-record EarlierReport(Path directory, JsonNode results) {
+record EarlierReport(Path directory, Verdict verdict, Map<String, String> proofDigests) {
   private static final String ARCHIVE_DIRECTORY = "earlier-reports";
 
   static EarlierReport readReport(Path directory) throws IOException {
-    return new EarlierReport(directory, readDocument(directory.resolve(ResultsJson.FILE_NAME)));
+    EarlierReport absent = new EarlierReport(directory, Verdict.UNKNOWN, Map.of());
+    if (!Files.isRegularFile(directory.resolve(ResultsJson.FILE_NAME))) {
+      return absent;
+    }
+    try {
+      RunResults results = ResultsJson.readResults(directory);
+      return new EarlierReport(directory, results.verdict(), results.proofFiles());
+    } catch (JsonProcessingException _) {
+      return absent;
+    }
   }
 
   boolean isValid() {
-    return results.path("valid?").booleanValue();
+    return verdict == Verdict.VALID;
   }
 
   /** Returns the user's files, except those that equal the proof that {@code next} puts there. */
@@ -58,7 +71,7 @@ record EarlierReport(Path directory, JsonNode results) {
     List<String> paths = listOwnProofs();
     if (paths.stream()
         .filter(EarlierReport::provesAnomaly)
-        .allMatch(path -> nextDigests.contains(findListedDigest(path).asText()))) {
+        .allMatch(path -> nextDigests.contains(proofDigests.get(path)))) {
       return;
     }
     int number = 1;
@@ -76,11 +89,9 @@ record EarlierReport(Path directory, JsonNode results) {
   }
 
   Set<String> listAnomalyDigests() {
-    return results
-        .path(ResultsJson.PROOF_FILES_FIELD)
-        .propertyStream()
+    return proofDigests.entrySet().stream()
         .filter(proof -> provesAnomaly(proof.getKey()))
-        .map(proof -> proof.getValue().asText())
+        .map(Map.Entry::getValue)
         .collect(Collectors.toSet());
   }
 
@@ -108,13 +119,9 @@ record EarlierReport(Path directory, JsonNode results) {
     return paths;
   }
 
-  private JsonNode findListedDigest(String path) {
-    return results.path(ResultsJson.PROOF_FILES_FIELD).path(path);
-  }
-
   private boolean isOwnProof(String path) throws IOException {
-    JsonNode digest = findListedDigest(path);
-    return digest.isTextual() && hasDigest(path, digest.asText());
+    String digest = proofDigests.get(path);
+    return digest != null && hasDigest(path, digest);
   }
 
   private boolean hasDigest(String path, String digest) throws IOException {
@@ -136,16 +143,5 @@ record EarlierReport(Path directory, JsonNode results) {
       }
     }
     return paths;
-  }
-
-  /** Returns a missing node unless {@code file} is a JSON file. It omits the embedded proofs. */
-  private static JsonNode readDocument(Path file) throws IOException {
-    try {
-      return Files.isRegularFile(file)
-          ? ResultsJson.readWithoutProofs(file)
-          : MissingNode.getInstance();
-    } catch (JsonProcessingException _) {
-      return MissingNode.getInstance();
-    }
   }
 }

@@ -1,6 +1,7 @@
 package io.isoproof.report.output;
 
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.checker.Verdict;
 import io.isoproof.report.ProofFile;
 import io.isoproof.report.ResultsJson;
 import java.io.IOException;
@@ -37,7 +38,7 @@ public record FetchedResults(Path runDirectory) {
 
   private boolean isStoredReportBetter() throws IOException {
     EarlierReport staged = EarlierReport.readReport(resolveStagingDirectory());
-    return !staged.results().path("valid?").isBoolean()
+    return staged.verdict() == Verdict.UNKNOWN
         && staged.listAnomalyDigests().isEmpty()
         && !EarlierReport.readReport(runDirectory).listAnomalyDigests().isEmpty();
   }

@@ -122,7 +122,7 @@ public final class ReportDirectory {
     try {
       CompletableFuture<String> html = CompletableFuture.supplyAsync(page);
       CompletableFuture<JsonDocuments.Content> json =
-          CompletableFuture.supplyAsync(report::createJson);
+          CompletableFuture.supplyAsync(() -> ResultsJson.encodeReport(report));
       writeProofs(proofFiles, staging);
       TextFiles.replaceFile(staging.resolve(HtmlReport.FILE_NAME), html.join());
       TextFiles.replaceFile(staging.resolve(JunitXml.FILE_NAME), JunitXml.formatReport(report));
