@@ -6,7 +6,7 @@
 @template.layout(title = "Isoproof runs", generator = RunIndex.GENERATOR, content = @`
   <nav><strong>Isoproof</strong></nav>
   <h1>Runs</h1>
-  <p class="note">An anomaly type is new if no earlier run of the same test in this directory has it.</p>
+  <p class="note">An anomaly type is new if no earlier run of the same test in this directory has it. It has returned if a run with a verdict lacked it in between.</p>
   <table>
     <thead><tr><th>Run</th><th>Test</th><th>Start</th><th>Verdict</th><th>Transactions</th><th>Anomaly types</th></tr></thead>
     <tbody>
@@ -21,7 +21,8 @@
         <td>${Formats.formatCount(run.transactionCount())}</td>
         <td>
           @for(String type : run.anomalyTypes())
-            <div class="anomaly-type">${type}@if(index.isNewType(run, type)) <mark>new</mark>@endif</div>
+            !{var mark = index.findMark(run, type);}
+            <div class="anomaly-type">${type}@if(mark.isPresent()) <mark>${mark.get()}</mark>@endif</div>
           @endfor
         </td>
       </tr>

@@ -16,6 +16,6 @@
     </div>
   @endfor
 </section>
-@if(page.lacksModelVerdict())
+@if(!page.report().hasCheckedAllModels())
   <p class="note">For a verdict on every model, check again with <code>--all-models</code>.</p>
 @endif

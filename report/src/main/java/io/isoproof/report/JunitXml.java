@@ -6,8 +6,12 @@ import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +22,7 @@ import java.util.stream.Collectors;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Formats a report as a JUnit test suite that passes exactly when the exit code is 0. An invalid
@@ -28,6 +33,10 @@ public final class JunitXml {
   public static final String FILE_NAME = "junit.xml";
   private static final Pattern PROBLEM_ELEMENT = Pattern.compile("<(failure|error) ");
 
+  /** The schema of JUnit reports permits no time zone. */
+  private static final DateTimeFormatter TIMESTAMP_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss", Locale.ROOT).withZone(ZoneOffset.UTC);
+
   private enum Status {
     PASSED,
     SKIPPED,
@@ -36,6 +45,16 @@ public final class JunitXml {
   }
 
   private record TestCase(String name, Status status, String message, String detail) {}
+
+  /** When a run started, and the duration of its workload. */
+  private record Timing(@Nullable Long startTimeMillis, long durationMillis) {
+    static final Timing UNKNOWN = new Timing(null, 0);
+
+    static Timing measureRun(RunDetails run) {
+      return new Timing(
+          run.run().startTimeMillis(), run.duration() == null ? 0 : run.duration().actualMillis());
+    }
+  }
 
   private JunitXml() {}
 
@@ -51,13 +70,18 @@ public final class JunitXml {
     Map<String, String> properties = new LinkedHashMap<>();
     properties.put("Outcome", report.formatOutcome());
     properties.putAll(report.describeRun());
-    return formatSuite(suiteName, properties, testCases);
+    return formatSuite(
+        suiteName,
+        report.findDetails().map(Timing::measureRun).orElse(Timing.UNKNOWN),
+        properties,
+        testCases);
   }
 
   /** Returns the suite of a command that has no report. */
   public static String formatError(String message) {
     return formatSuite(
         "isoproof",
+        Timing.UNKNOWN,
         Map.of(),
         List.of(new TestCase("the command finishes", Status.ERROR, message, "")));
   }
@@ -66,6 +90,7 @@ public final class JunitXml {
   public static String formatFailure(String message) {
     return formatSuite(
         "isoproof",
+        Timing.UNKNOWN,
         Map.of(),
         List.of(new TestCase("history is valid", Status.FAILURE, message, "")));
   }
@@ -85,12 +110,13 @@ public final class JunitXml {
   }
 
   private static String formatSuite(
-      String suiteName, Map<String, String> properties, List<TestCase> testCases) {
+      String suiteName, Timing timing, Map<String, String> properties, List<TestCase> testCases) {
     StringWriter output = new StringWriter();
     try {
       writeSuite(
           XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output),
           suiteName,
+          timing,
           properties,
           testCases);
     } catch (XMLStreamException exception) {
@@ -167,7 +193,11 @@ public final class JunitXml {
   }
 
   private static void writeSuite(
-      XMLStreamWriter xml, String name, Map<String, String> properties, List<TestCase> testCases)
+      XMLStreamWriter xml,
+      String name,
+      Timing timing,
+      Map<String, String> properties,
+      List<TestCase> testCases)
       throws XMLStreamException {
     xml.writeStartDocument("UTF-8", "1.0");
     xml.writeCharacters("\n");
@@ -176,6 +206,12 @@ public final class JunitXml {
     xml.writeAttribute("tests", Integer.toString(testCases.size()));
     xml.writeAttribute("failures", Long.toString(countCases(testCases, Status.FAILURE)));
     xml.writeAttribute("errors", Long.toString(countCases(testCases, Status.ERROR)));
+    xml.writeAttribute("skipped", Long.toString(countCases(testCases, Status.SKIPPED)));
+    xml.writeAttribute("time", formatSeconds(timing.durationMillis()));
+    if (timing.startTimeMillis() != null) {
+      xml.writeAttribute(
+          "timestamp", TIMESTAMP_FORMAT.format(Instant.ofEpochMilli(timing.startTimeMillis())));
+    }
     xml.writeCharacters("\n  ");
     xml.writeStartElement("properties");
     for (Map.Entry<String, String> property : properties.entrySet()) {
@@ -185,20 +221,23 @@ public final class JunitXml {
       xml.writeAttribute("value", property.getValue());
     }
     xml.writeEndElement();
-    for (TestCase testCase : testCases) {
+    for (int index = 0; index < testCases.size(); index++) {
       xml.writeCharacters("\n  ");
-      writeCase(xml, name, testCase);
+      // CI servers add up the cases' times, so the verdict's case has the whole duration.
+      writeCase(xml, name, testCases.get(index), index == 0 ? timing.durationMillis() : 0);
     }
     xml.writeCharacters("\n");
     xml.writeEndDocument();
     xml.close();
   }
 
-  private static void writeCase(XMLStreamWriter xml, String suiteName, TestCase testCase)
+  private static void writeCase(
+      XMLStreamWriter xml, String suiteName, TestCase testCase, long durationMillis)
       throws XMLStreamException {
     xml.writeStartElement("testcase");
     xml.writeAttribute("classname", suiteName);
     xml.writeAttribute("name", testCase.name());
+    xml.writeAttribute("time", formatSeconds(durationMillis));
     if (testCase.status() != Status.PASSED) {
       xml.writeStartElement(testCase.status().name().toLowerCase(Locale.ROOT));
       xml.writeAttribute("message", testCase.message());
@@ -206,6 +245,10 @@ public final class JunitXml {
       xml.writeEndElement();
     }
     xml.writeEndElement();
+  }
+
+  private static String formatSeconds(long millis) {
+    return BigDecimal.valueOf(millis, 3).toPlainString();
   }
 
   private static long countCases(List<TestCase> testCases, Status status) {

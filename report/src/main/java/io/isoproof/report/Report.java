@@ -1,6 +1,7 @@
 package io.isoproof.report;
 
 import io.isoproof.checker.CheckResult;
+import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.explain.ProofExplainer;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
@@ -61,6 +62,13 @@ public interface Report {
   /** Returns valid, invalid, unknown, stuck-fault or unhealthy. */
   default String formatOutcome() {
     return Keywords.formatKeyword(getKind());
+  }
+
+  default boolean hasCheckedAllModels() {
+    return result()
+        .modelVerdicts()
+        .keySet()
+        .containsAll(ConsistencyModel.listReportedModels(result().models()));
   }
 
   default boolean isRun() {

@@ -57,7 +57,13 @@ public final class TextReport {
     if (!result.violatedModels().not().isEmpty()) {
       String label = result.verdict() == Verdict.VALID ? "other models" : "models";
       lines.add(
-          "  Weakest " + label + " violated: " + Formats.joinNames(result.violatedModels().not()));
+          "  Weakest "
+              + label
+              + " violated: "
+              + Formats.joinNames(result.violatedModels().not())
+              + (report.hasCheckedAllModels()
+                  ? ""
+                  : " (only the models above were checked; --all-models can find weaker ones)"));
     }
   }
 

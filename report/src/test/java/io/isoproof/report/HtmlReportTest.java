@@ -94,7 +94,18 @@ class HtmlReportTest {
             "4%20%23%3Cb%3E/report.html", "3/report.html", "2/report.html", "1/report.html");
     assertThat(index.select(".anomaly-type").eachText())
         .containsExactly(
-            "G-single-item new", "G-single-item", "garbage-read new", "G-single-item new");
+            "G-single-item new", "G-single-item returned", "garbage-read new", "G-single-item new");
+  }
+
+  @Test
+  void anomalyHasNotReturnedAfterARunWithoutAVerdict() throws IOException {
+    Path runs = directory.resolve("runs");
+    new RunFixture().addTransactions(READ_SKEW).writeReport(runs.resolve("1"));
+    new RunFixture().addTransactions(SERIAL).addGap().writeReport(runs.resolve("2"));
+    new RunFixture().addTransactions(READ_SKEW).writeReport(runs.resolve("3"));
+
+    assertThat(Jsoup.parse(runs.resolve("index.html")).select(".anomaly-type").eachText())
+        .containsExactly("G-single-item", "G-single-item new");
   }
 
   @Test

@@ -22,6 +22,9 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
@@ -174,6 +177,28 @@ class ReportDirectoryTest {
         .isEqualTo("0 failures, 1 errors");
     assertThat(countProblems(new RunFixture().addTransactions(SERIAL).addStuckFault("n1", "undo")))
         .isEqualTo("0 failures, 1 errors");
+  }
+
+  @Test
+  void junitSuiteHasTheStartAndTheDurationOfTheRun() throws Exception {
+    new RunFixture().addTransactions(SERIAL).writeReport(directory);
+
+    Element suite = readSuite();
+    assertThat(LocalDateTime.parse(suite.getAttribute("timestamp")).toInstant(ZoneOffset.UTC))
+        .isEqualTo(Instant.ofEpochMilli(RunFixture.START_MILLIS));
+    assertThat(suite.getAttribute("time")).isEqualTo("60.000");
+    assertThat(((Element) suite.getElementsByTagName("testcase").item(0)).getAttribute("time"))
+        .isEqualTo("60.000");
+  }
+
+  @Test
+  void textSaysIfWeakerModelsWereNotChecked() throws IOException {
+    RunFixture run = new RunFixture().addTransactions(READ_SKEW);
+    assertThat(TextReport.formatReport(run.writeReport(directory), null))
+        .contains("Weakest models violated")
+        .doesNotContain("--all-models");
+    assertThat(TextReport.formatReport(run.checkOnlyClaimedModel().writeReport(directory), null))
+        .containsPattern("Weakest models violated: .*--all-models");
   }
 
   @Test

@@ -41,13 +41,14 @@ final class RunFixture {
   static final String[] INTERMEDIATE_READ = {"[:append :z 1] [:append :z 2]", "[:r :z [1]]"};
 
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
-  private static final long START_MILLIS = 1_800_000_000_000L;
+  static final long START_MILLIS = 1_800_000_000_000L;
   private static final ConsistencyModel MODEL = ConsistencyModel.SNAPSHOT_ISOLATION;
 
   private final StringBuilder edn = new StringBuilder();
   private final List<ControlRecord> records = new ArrayList<>();
   private int transactionCount;
   private int faultCount;
+  private boolean checksAllModels = true;
 
   RunFixture(String testName, int sampleCount) {
     this(
@@ -119,6 +120,11 @@ final class RunFixture {
     return this;
   }
 
+  RunFixture checkOnlyClaimedModel() {
+    checksAllModels = false;
+    return this;
+  }
+
   RunFixture addGap() {
     edn.append("{:type :invoke, :process 9, :value [[:r :x nil]]}\n".repeat(2));
     return this;
@@ -169,7 +175,8 @@ final class RunFixture {
     byte[] input = edn.toString().getBytes(UTF_8);
     try (JepsenHistory history =
         JepsenHistory.readStream(new ByteArrayInputStream(input), new JepsenOptions(null, null))) {
-      CheckOptions options = CheckOptions.forModels(MODEL).withAllModels(true).withThreadCount(2);
+      CheckOptions options =
+          CheckOptions.forModels(MODEL).withAllModels(checksAllModels).withThreadCount(2);
       CheckReport report =
           ReportDirectory.avoidUserFiles(
               new CheckReport(

@@ -14,7 +14,6 @@ import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.outcome.ProofClusters;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The model of report.jte. */
@@ -71,12 +70,6 @@ public record ReportPage(
     return violated.not().contains(model) || violated.alsoNot().contains(model)
         ? formatVerdict()
         : "unchecked";
-  }
-
-  public boolean lacksModelVerdict() {
-    return Arrays.stream(OrderScope.values())
-        .anyMatch(
-            scope -> !report.result().modelVerdicts().keySet().containsAll(listModels(scope)));
   }
 
   /** Returns the input of report.js. */

@@ -13,8 +13,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /** The page that lists the runs in a directory, and the model of index.jte. Immutable. */
 public final class RunIndex {
@@ -26,13 +29,25 @@ public final class RunIndex {
   private static final String DEFAULT_DIRECTORY_NAME = "runs";
 
   private final List<RunSummary> runs;
-  private final Map<List<String>, RunSummary> firstRunsByTestAndType = new HashMap<>();
+  private final Map<List<String>, String> marksByDirectoryAndType = new HashMap<>();
 
   private RunIndex(List<RunSummary> runsInTimeOrder) {
     runs = runsInTimeOrder.reversed();
+    Map<String, Set<String>> seenTypesByTest = new HashMap<>();
+    Map<String, Set<String>> currentTypesByTest = new HashMap<>();
     for (RunSummary run : runsInTimeOrder) {
-      run.anomalyTypes()
-          .forEach(type -> firstRunsByTestAndType.putIfAbsent(List.of(run.testName(), type), run));
+      Set<String> seenTypes = seenTypesByTest.computeIfAbsent(run.testName(), _ -> new HashSet<>());
+      Set<String> currentTypes =
+          currentTypesByTest.computeIfAbsent(run.testName(), _ -> new HashSet<>());
+      if (run.hasVerdict()) {
+        currentTypes.retainAll(run.anomalyTypes());
+      }
+      for (String type : run.anomalyTypes()) {
+        if (currentTypes.add(type)) {
+          marksByDirectoryAndType.put(
+              List.of(run.directoryName(), type), seenTypes.add(type) ? "new" : "returned");
+        }
+      }
     }
   }
 
@@ -67,9 +82,13 @@ public final class RunIndex {
     return runs;
   }
 
-  /** Returns whether no earlier run of the same test has an anomaly of this type. */
-  public boolean isNewType(RunSummary run, String anomalyType) {
-    return run.equals(firstRunsByTestAndType.get(List.of(run.testName(), anomalyType)));
+  /**
+   * Returns {@code new} if no earlier run of the same test has {@code anomalyType}, and {@code
+   * returned} if a run with a verdict has lacked it since it last occurred.
+   */
+  public Optional<String> findMark(RunSummary run, String anomalyType) {
+    return Optional.ofNullable(
+        marksByDirectoryAndType.get(List.of(run.directoryName(), anomalyType)));
   }
 
   private static List<RunSummary> readRuns(Path directory) throws IOException {

@@ -46,6 +46,11 @@ public record RunSummary(
     return new RunSummary(directoryName, "", startMillis, UNFINISHED, 0, List.of(), 0);
   }
 
+  /** Returns whether the absence of an anomaly type from this run is evidence. */
+  boolean hasVerdict() {
+    return !verdict.equals(UNFINISHED) && !verdict.equals(Keywords.formatKeyword(Verdict.UNKNOWN));
+  }
+
   /** Returns the relative URL of the run's report, or of its directory if it is unfinished. */
   public String formatLink() {
     String directory = URLEncoder.encode(directoryName, StandardCharsets.UTF_8).replace("+", "%20");
