@@ -26,7 +26,9 @@ public final class RequestFailedException extends IOException {
     /** The peer could not log the request, and so has not executed it. */
     NOT_LOGGED,
     /** A foreign process listens on the port that the request needs. */
-    PORT_IN_USE
+    PORT_IN_USE,
+    /** A node cannot run as it is declared, and the message names the fix. A retry is useless. */
+    INVALID_DECLARATION
   }
 
   private final Reason reason;

@@ -73,7 +73,8 @@ final class OutputTail {
         event.exitCode(),
         output,
         event.portClosedMillis(),
-        event.previousExitMillis());
+        event.previousExitMillis(),
+        event.limitation());
   }
 
   private String redactText(String text) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     server, {@code id} minus the time for which it listened
  * @param previousExitMillis for {@link Kind#START_FAILED}, the time on the clock of {@code id} from
  *     which no earlier incarnation has run
+ * @param limitation for {@link Kind#READY}, a predicate that says which of the node's exits or exit
+ *     codes cannot be judged; null if all can
  */
 public record ProcessEvent(
     long id,
@@ -26,7 +28,8 @@ public record ProcessEvent(
     @Nullable Integer exitCode,
     String output,
     @Nullable Long portClosedMillis,
-    @Nullable Long previousExitMillis) {
+    @Nullable Long previousExitMillis,
+    @Nullable String limitation) {
 
   /** How much of the end of {@code output} an exit's {@code description} quotes. */
   public static final int QUOTED_OUTPUT_LENGTH = 600;

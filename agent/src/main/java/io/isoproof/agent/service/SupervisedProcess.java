@@ -236,7 +236,8 @@ final class SupervisedProcess {
             exitCode,
             output,
             kind == Kind.START_FAILED ? time.portClosedMillis() : null,
-            kind == Kind.START_FAILED ? previousExitMillis : null));
+            kind == Kind.START_FAILED ? previousExitMillis : null,
+            null));
   }
 
   /** Changes the state even if the disk is full, because healing and sealing must go on. */

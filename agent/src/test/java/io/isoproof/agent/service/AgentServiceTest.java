@@ -232,7 +232,7 @@ class AgentServiceTest {
     assertThat(exit)
         .isEqualTo(
             new ProcessEvent(
-                1_000, true, Kind.EXITED, "exited with code 139", 139, "", null, null));
+                1_000, true, Kind.EXITED, "exited with code 139", 139, "", null, null, null));
 
     service.handleRequest(openRun("first", 2), new AgentRequest.AcknowledgeEvent("n1", exit.id()));
     assertThat(listEventKinds()).containsExactly(Kind.READY);
