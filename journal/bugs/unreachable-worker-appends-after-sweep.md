@@ -8,8 +8,8 @@
 
 **Fix.** Nothing can prevent the append: a hang can begin between any check and the request, and the database knows no fence. Its completion can be refused. Before a cluster's reads, the coordinator has the recorders close the streams of its replaced processes, and of those that stopped reporting in the workload or the probe. The append is then indeterminate, as after a kill.
 
-**Limit.** The closure is not stored, but repeated with each status request. A recorder that the coordinator does not reach, or that has just restarted, can still accept the completion, which [gives 2 as before](minority-recorder-accepts-closed-stream.md).
+**Limit.** The closure was first only repeated with each status request, so a recorder that had not heard it [still accepted the completion](minority-recorder-accepts-closed-stream.md). It is now stored, with a final length.
 
-**Cost.** The last completions of such a process are not recorded. `GetStatus` has a new field.
+**Cost.** The last completions of such a process are not recorded.
 
 **Test.** `SilentProcessScenarioTest.lateAppendOfAWorkerOnAHungMachineIsNoLostWrite` replaces a test that demanded no late append, and checks the verdict instead. `RecorderServerTest.closedWorkerStreamKeepsItsBatchesAndGetsNoMore` covers real recorders.

@@ -68,15 +68,18 @@ public interface ControlClient extends AutoCloseable {
   void announceWorkloadEnd();
 
   /**
-   * Tells the recorders, now and with each later {@link #getStatuses}, to refuse further batches of
-   * these worker streams. Unlike a seal, that is not stored and fixes no length.
+   * Begins to close these worker streams on a majority, and to decide their final lengths, which
+   * cover every recorded batch. Retries without limit. Requires an epoch.
    */
   void closeWorkerStreams(Set<Integer> streamIds);
 
   /** Returns each recorder's status, by index. Needs no epoch, and does not fail on timeout. */
   CompletableFuture<List<RecorderStatus>> getStatuses(Duration timeout);
 
-  /** Returns bounds that cover every batch recorded before this call. Needs no epoch. */
+  /**
+   * Returns bounds that cover every batch recorded before this call. It waits for the final lengths
+   * of closed streams, so no seal has more of those than the bounds. Needs no epoch.
+   */
   CompletableFuture<WorkerStreams> getWorkerStreams(Duration timeout);
 
   /**

@@ -15,5 +15,5 @@ import java.util.List;
  */
 public record Protocol(String scope, List<Class<?>> requestTypes, Duration idleTimeout) {
   /** Must be equal at both ends of a connection. */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 }

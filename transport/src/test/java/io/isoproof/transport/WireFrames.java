@@ -18,6 +18,6 @@ final class WireFrames {
   }
 
   static byte[] encodeHello() {
-    return encodeFrame(0, "isoproof/5 " + TestRequest.PROTOCOL.scope());
+    return encodeFrame(0, "isoproof/6 " + TestRequest.PROTOCOL.scope());
   }
 }

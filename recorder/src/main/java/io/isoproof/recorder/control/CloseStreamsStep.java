@@ -8,6 +8,7 @@ import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.protocol.Votes;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -17,7 +18,8 @@ import java.util.stream.IntStream;
  *
  * <p>The longest copy in any fenced majority includes every recorded batch. The step takes the
  * majority with the shortest copies, and completes once a majority holds that length. Recorders
- * copy from each other meanwhile, so no particular recorder is needed.
+ * copy from each other meanwhile, so no particular recorder is needed. A worker stream that {@link
+ * WorkerStreamCloser} has closed keeps its final length.
  */
 final class CloseStreamsStep implements Step {
   private final Votes votes;
@@ -37,24 +39,33 @@ final class CloseStreamsStep implements Step {
 
   @Override
   public void onReply(Message reply) {
-    List<StreamCounts> copies =
-        votes.findVotes(this::hasFence).stream().map(Summary::lengths).toList();
-    int majoritySize = votes.getMajoritySize();
-    if (copies.size() < majoritySize) {
+    List<Summary> copies = votes.findVotes(this::hasFence);
+    if (copies.size() < votes.getMajoritySize()) {
       return;
     }
     Map<Integer, Long> finalLengths = new TreeMap<>();
     for (int stream : findClosedStreams(copies)) {
-      long[] lengths = copies.stream().mapToLong(copy -> copy.getCount(stream)).sorted().toArray();
-      long finalLength = lengths[majoritySize - 1];
-      if (lengths[lengths.length - majoritySize] < finalLength) {
+      OptionalLong finalLength = decideLength(copies, votes.getMajoritySize(), stream);
+      if (finalLength.isEmpty()) {
         return;
       }
-      if (finalLength > 0) {
-        finalLengths.put(stream, finalLength);
-      }
+      finalLengths.put(stream, finalLength.getAsLong());
     }
-    onClosed.accept(StreamCounts.copyOf(finalLengths));
+    onClosed.accept(StreamCounts.copyOf(votes.getClosedStreams().truncateLengths(finalLengths)));
+  }
+
+  /**
+   * Returns the final length of {@code stream}, once a majority holds it.
+   *
+   * @param copies the votes of recorders that refuse the stream's writer
+   */
+  static OptionalLong decideLength(List<Summary> copies, int majoritySize, int stream) {
+    long[] lengths =
+        copies.stream().mapToLong(copy -> copy.lengths().getCount(stream)).sorted().toArray();
+    return lengths.length >= majoritySize
+            && lengths[lengths.length - majoritySize] >= lengths[majoritySize - 1]
+        ? OptionalLong.of(lengths[majoritySize - 1])
+        : OptionalLong.empty();
   }
 
   private boolean hasFence(Summary vote) {
@@ -62,8 +73,9 @@ final class CloseStreamsStep implements Step {
     return stored.epoch() >= fence.epoch() && stored.sealEpoch() >= fence.sealEpoch();
   }
 
-  private int[] findClosedStreams(List<StreamCounts> copies) {
+  private int[] findClosedStreams(List<Summary> copies) {
     return copies.stream()
+        .map(Summary::lengths)
         .flatMapToInt(copy -> IntStream.range(0, copy.size()).map(copy::getStreamAt))
         .filter(fence::isClosed)
         .distinct()

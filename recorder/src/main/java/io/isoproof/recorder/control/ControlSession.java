@@ -3,6 +3,7 @@ package io.isoproof.recorder.control;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RecordingException.Reason;
+import io.isoproof.recorder.protocol.ClosedStreams;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.Fence;
@@ -16,6 +17,7 @@ import io.isoproof.recorder.protocol.Votes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,6 +47,7 @@ public final class ControlSession implements StateMachine {
   private StreamCounts earlierLengths = StreamCounts.EMPTY;
   private @Nullable Step step;
   private @Nullable ControlStream stream;
+  private @Nullable WorkerStreamCloser closer;
   private @Nullable CompletableFuture<Acquisition> acquisition;
   private @Nullable CompletableFuture<SealedLengths> sealing;
 
@@ -79,6 +82,21 @@ public final class ControlSession implements StateMachine {
     return lengths;
   }
 
+  /** Begins to close {@code streamIds}. Requires an epoch. */
+  public void closeWorkerStreams(Set<Integer> streamIds) {
+    if (closer == null) {
+      throw new IllegalStateException("acquireEpoch has not completed");
+    }
+    closer.closeStreams(streamIds);
+  }
+
+  /** Completes once a majority has the final length of each closed worker stream. */
+  public CompletableFuture<ClosedStreams> awaitClosedStreams() {
+    return closer == null
+        ? CompletableFuture.completedFuture(votes.getClosedStreams())
+        : closer.awaitFinalLengths().thenApply(_ -> votes.getClosedStreams());
+  }
+
   public CompletableFuture<SealedLengths> sealRun() {
     if (sealing == null) {
       sealing =
@@ -100,6 +118,9 @@ public final class ControlSession implements StateMachine {
     if (step != null) {
       step.onReply(message);
     }
+    if (closer != null) {
+      closer.onReply(message);
+    }
     if (stream != null) {
       stream.getWriter().onMessage(message, sender);
     }
@@ -109,6 +130,9 @@ public final class ControlSession implements StateMachine {
   public void onTick() {
     if (step != null) {
       step.sendRequests();
+    }
+    if (closer != null) {
+      closer.sendRequests();
     }
     if (stream != null) {
       stream.getWriter().onTick();
@@ -134,6 +158,7 @@ public final class ControlSession implements StateMachine {
 
   private Acquisition openControlStream(List<Batch> earlierBatches) {
     stream = new ControlStream(fence.epoch(), recorders, environment);
+    closer = new WorkerStreamCloser(votes, fence, environment);
     return new Acquisition(
         fence.epoch(),
         earlierBatches.stream().sorted(EPOCH_ORDER).toList(),

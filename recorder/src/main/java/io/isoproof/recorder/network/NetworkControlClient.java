@@ -12,6 +12,7 @@ import io.isoproof.recorder.RecordingException.Reason;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.WorkerStreams;
 import io.isoproof.recorder.control.ControlSession;
+import io.isoproof.recorder.protocol.ClosedStreams;
 import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.PlacementTracker;
 import io.isoproof.recorder.protocol.Quorums;
@@ -40,7 +41,6 @@ public final class NetworkControlClient implements ControlClient {
   private final ProtocolLoop loop;
   private final ControlSession session;
   private final Queue<CompletableFuture<?>> pendingResults = new ConcurrentLinkedQueue<>();
-  private final Set<Integer> closedStreamIds = ConcurrentHashMap.newKeySet();
   private volatile int epoch;
   private volatile boolean workloadEnded;
 
@@ -89,11 +89,7 @@ public final class NetworkControlClient implements ControlClient {
         () -> {
           List<CompletableFuture<GetStatus.Reply>> requests =
               loop.getLinks().stream()
-                  .map(
-                      link ->
-                          link.sendRequest(
-                              new GetStatus(epoch, workloadEnded, Set.copyOf(closedStreamIds)),
-                              timeout))
+                  .map(link -> link.sendRequest(new GetStatus(epoch, workloadEnded), timeout))
                   .toList();
           return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
               .handle((_, _) -> collectStatuses(requests));
@@ -108,8 +104,9 @@ public final class NetworkControlClient implements ControlClient {
 
   @Override
   public void closeWorkerStreams(Set<Integer> streamIds) {
-    if (closedStreamIds.addAll(streamIds)) {
-      var _ = getStatuses(ANNOUNCEMENT_TIMEOUT);
+    if (!streamIds.isEmpty()) {
+      Set<Integer> copy = Set.copyOf(streamIds);
+      loop.execute(() -> session.closeWorkerStreams(copy));
     }
   }
 
@@ -134,7 +131,12 @@ public final class NetworkControlClient implements ControlClient {
   @Override
   public CompletableFuture<WorkerStreams> getWorkerStreams(Duration timeout) {
     return startOperation(
-        "reading the stream lengths", timeout, () -> requestLengthsFromMajority(timeout));
+        "reading the stream lengths",
+        timeout,
+        () ->
+            session
+                .awaitClosedStreams()
+                .thenCompose(closed -> requestLengthsFromMajority(closed, timeout)));
   }
 
   @Override
@@ -169,7 +171,8 @@ public final class NetworkControlClient implements ControlClient {
   }
 
   /** Returns the maximum of each count once a majority of active recorders has answered. */
-  private CompletableFuture<WorkerStreams> requestLengthsFromMajority(Duration timeout) {
+  private CompletableFuture<WorkerStreams> requestLengthsFromMajority(
+      ClosedStreams closedStreams, Duration timeout) {
     CompletableFuture<WorkerStreams> result = new CompletableFuture<>();
     Map<Integer, Long> maxLengths = new ConcurrentHashMap<>();
     Queue<GetWorkerStreamLengths.Reply> replies = new ConcurrentLinkedQueue<>();
@@ -191,7 +194,8 @@ public final class NetworkControlClient implements ControlClient {
                           replies.stream()
                               .mapToLong(GetWorkerStreamLengths.Reply::invocationTotal)
                               .reduce(0, Math::max);
-                      result.complete(new WorkerStreams(Map.copyOf(maxLengths), total));
+                      result.complete(
+                          new WorkerStreams(closedStreams.truncateLengths(maxLengths), total));
                     }
                   });
     }

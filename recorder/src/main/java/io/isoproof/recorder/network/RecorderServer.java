@@ -25,7 +25,6 @@ import io.isoproof.recorder.storage.StoreOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -169,12 +168,9 @@ public final class RecorderServer implements AutoCloseable {
         location.address(),
         request ->
             switch (request) {
-              case GetStatus(int epoch, boolean workloadEnded, Set<Integer> closedStreamIds) -> {
-                if (epoch >= replica.getStatus().epoch()) {
-                  replica.closeWorkerStreams(closedStreamIds);
-                  if (workloadEnded) {
-                    replica.markWorkloadEnded();
-                  }
+              case GetStatus(int epoch, boolean workloadEnded) -> {
+                if (workloadEnded && epoch >= replica.getStatus().epoch()) {
+                  replica.markWorkloadEnded();
                 }
                 yield new GetStatus.Reply(
                     replica.getStatus(), replica.getVector().listIncarnations());

@@ -20,7 +20,16 @@ public final class Votes {
 
   /** Asks every recorder to adopt {@code fence} and {@code seal} and to send its summary. */
   public void requestVotes(Fence fence, SealedLengths seal) {
-    ControlRequest request = new ControlRequest(new GroupState(group.vector(), fence, seal, false));
+    sendRequest(new GroupState(group.vector(), fence, seal, false, ClosedStreams.NONE));
+  }
+
+  /** Asks every recorder to adopt {@code closedStreams} and to send its summary. */
+  public void requestClosure(Fence fence, ClosedStreams closedStreams) {
+    sendRequest(new GroupState(group.vector(), fence, SealedLengths.NONE, false, closedStreams));
+  }
+
+  private void sendRequest(GroupState requested) {
+    ControlRequest request = new ControlRequest(requested);
     recorders.forEach(recorder -> recorder.send(request));
   }
 
@@ -37,6 +46,11 @@ public final class Votes {
   /** Returns the seal with the highest epoch in all summaries received. */
   public SealedLengths getHighestSeal() {
     return group.seal();
+  }
+
+  /** Returns the merged closures of all summaries received. */
+  public ClosedStreams getClosedStreams() {
+    return group.closedStreams();
   }
 
   /** Returns the summaries of active, current incarnations that satisfy {@code condition}. */

@@ -109,12 +109,17 @@ public final class WireReader {
     return new StreamCounts(streams, counts);
   }
 
-  public GroupState readGroup() {
+  GroupState readGroup() {
+    return readGroupWithoutClosures().withClosedStreams(new ClosedStreams(readCounts()));
+  }
+
+  public GroupState readGroupWithoutClosures() {
     return new GroupState(
         readVector(),
         new Fence(readEpoch(), readLong(), readEpoch()),
         new SealedLengths(readEpoch(), readCounts()),
-        readBoolean());
+        readBoolean(),
+        ClosedStreams.NONE);
   }
 
   void requireEnd() {

@@ -59,7 +59,11 @@ public final class WireWriter {
     return this;
   }
 
-  public WireWriter writeGroup(GroupState group) {
+  WireWriter writeGroup(GroupState group) {
+    return writeGroupWithoutClosures(group).writeCounts(group.closedStreams().codes());
+  }
+
+  public WireWriter writeGroupWithoutClosures(GroupState group) {
     return writeVector(group.vector())
         .writeInt(group.fence().epoch())
         .writeLong(group.fence().owner())

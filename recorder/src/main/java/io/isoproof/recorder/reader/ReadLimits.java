@@ -28,7 +28,8 @@ final class ReadLimits {
   /**
    * Raises the limits of the streams in {@code latest} to what a majority of {@code votes} holds.
    * Every seal includes those batches, if no vote was sent after sealing began. Later, recorders
-   * also copy from each other the batches that the seal leaves out.
+   * also copy from each other the batches that the seal leaves out. The same holds for the closure
+   * of one stream, until a majority has its final length.
    */
   void addVotes(Summary latest, Votes votes) {
     List<Summary> unsealed = votes.findVotes(vote -> vote.group().fence().sealEpoch() == 0);
@@ -36,9 +37,23 @@ final class ReadLimits {
     int majorityIndex = lengths.length - votes.getMajoritySize();
     for (int index = 0; majorityIndex >= 0 && index < latest.lengths().size(); index++) {
       int stream = latest.lengths().getStreamAt(index);
-      Arrays.setAll(lengths, vote -> unsealed.get(vote).lengths().getCount(stream));
+      boolean closed = latest.group().closedStreams().isClosed(stream);
+      Arrays.setAll(
+          lengths,
+          vote ->
+              closed
+                  ? getFinalLength(unsealed.get(vote), stream)
+                  : getOpenLength(unsealed.get(vote), stream));
       Arrays.sort(lengths);
       limits.mergeLong(stream, lengths[majorityIndex], Math::max);
     }
+  }
+
+  private static long getOpenLength(Summary vote, int stream) {
+    return vote.group().closedStreams().isClosed(stream) ? 0 : vote.lengths().getCount(stream);
+  }
+
+  private static long getFinalLength(Summary vote, int stream) {
+    return vote.group().closedStreams().findFinalLength(stream).orElse(0);
   }
 }

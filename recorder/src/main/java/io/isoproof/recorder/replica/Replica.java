@@ -3,6 +3,7 @@ package io.isoproof.recorder.replica;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecorderStatus.State;
+import io.isoproof.recorder.protocol.ClosedStreams;
 import io.isoproof.recorder.protocol.CrashVector;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Environment;
@@ -25,7 +26,6 @@ import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.protocol.StreamIds;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -76,7 +76,6 @@ public final class Replica implements StateMachine {
   /** Whether the disk holds every batch that this recorder has acknowledged, if it is complete. */
   private boolean verified;
 
-  private final Set<Integer> closedStreamIds = new HashSet<>();
   private boolean workloadEnded;
   private State progress = State.WAITING_FOR_PEERS;
   private long progressNanos;
@@ -179,13 +178,6 @@ public final class Replica implements StateMachine {
     workloadEnded = true;
   }
 
-  /**
-   * Refuses their writers from now on, but not copies from peers. It is not stored, but repeated.
-   */
-  public void closeWorkerStreams(Set<Integer> streamIds) {
-    closedStreamIds.addAll(streamIds);
-  }
-
   /** Asks the writers to send, all together, at most one batch in {@code interval}. */
   public void setBatchInterval(Duration interval) {
     batchIntervalNanosPerWriter = interval.toNanos();
@@ -261,7 +253,7 @@ public final class Replica implements StateMachine {
   }
 
   private Message.AppendResult storeBatches(Append append) {
-    if (group.fence().isClosed(append.stream()) || closedStreamIds.contains(append.stream())) {
+    if (group.isClosed(append.stream())) {
       return Message.AppendResult.FENCED;
     }
     catchUp.onWriterMessage(append.stream(), append.firstRetainedSequence());
@@ -303,7 +295,12 @@ public final class Replica implements StateMachine {
   }
 
   private void onControlRequest(ControlRequest request, Endpoint coordinator) {
-    mergeGroup(request.group());
+    GroupState requested = request.group();
+    // A fenced coordinator must not end the worker processes of its successor.
+    mergeGroup(
+        requested.fence().epoch() < group.fence().epoch()
+            ? requested.withClosedStreams(ClosedStreams.NONE)
+            : requested);
     updateProgress();
     summaryRecipients.add(coordinator);
   }

@@ -6,6 +6,9 @@ import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.codec.Checksums;
 import io.isoproof.history.storage.Membership;
 import io.isoproof.history.storage.RunLayout;
+import io.isoproof.recorder.protocol.ClosedStreams;
+import io.isoproof.recorder.protocol.GroupState;
+import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.protocol.WireReader;
 import io.isoproof.recorder.protocol.WireWriter;
 import io.isoproof.recorder.replica.DurableState;
@@ -51,9 +54,10 @@ final class StateFile {
     ByteBuf buffer = Unpooled.buffer();
     new WireWriter(buffer)
         .writeBytes(identity.getBytes(UTF_8))
-        .writeGroup(newState.group())
+        .writeGroupWithoutClosures(newState.group())
         .writeBoolean(newState.complete())
-        .writeCounts(newState.invocationCounts());
+        .writeCounts(newState.invocationCounts())
+        .writeCounts(newState.group().closedStreams().codes());
     buffer.writeInt(Checksums.computeChecksum(buffer.array(), 0, buffer.writerIndex()));
     disk.writeFile(NAME, ByteBufUtil.getBytes(buffer));
     state = newState;
@@ -94,12 +98,20 @@ final class StateFile {
   }
 
   private DurableState decodeState(byte[] bytes) {
-    WireReader reader = new WireReader(Unpooled.wrappedBuffer(bytes), membership.recorderCount());
+    ByteBuf content = Unpooled.wrappedBuffer(bytes, 0, bytes.length - Checksums.BYTES);
+    WireReader reader = new WireReader(content, membership.recorderCount());
     String storedIdentity = new String(reader.readBytes(), UTF_8);
     if (!storedIdentity.equals(identity)) {
       throw new IllegalArgumentException(
           "the directory belongs to " + storedIdentity + ", not to " + identity);
     }
-    return new DurableState(reader.readGroup(), reader.readBoolean(), reader.readCounts());
+    GroupState group = reader.readGroupWithoutClosures();
+    boolean complete = reader.readBoolean();
+    StreamCounts invocationCounts = reader.readCounts();
+    // The files of earlier releases end here.
+    if (content.isReadable()) {
+      group = group.withClosedStreams(new ClosedStreams(reader.readCounts()));
+    }
+    return new DurableState(group, complete, invocationCounts);
   }
 }

@@ -32,7 +32,13 @@ final class MessageCodecTest {
   static Stream<Message> createMessages() {
     StreamCounts counts = StreamCounts.copyOf(Map.of(-2, 7L, 5, 1L << 40));
     GroupState group =
-        new GroupState(VECTOR, new Fence(3, 99, 2), new SealedLengths(2, counts), true);
+        new GroupState(
+            VECTOR,
+            new Fence(3, 99, 2),
+            new SealedLengths(2, counts),
+            true,
+            ClosedStreams.createUndecided(List.of(4))
+                .merge(ClosedStreams.createDecided(Map.of(5, 0L))));
     return Stream.of(
         new Append(VECTOR, 4, 5, List.of(new byte[] {1, 2}, new byte[0]), 3, 6, 7, -8),
         new Acknowledgement(

@@ -4,6 +4,7 @@ import io.isoproof.history.batch.Batch;
 import io.isoproof.recorder.TestBatches;
 import io.isoproof.recorder.control.ControlSession;
 import io.isoproof.recorder.protocol.SealedLengths;
+import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.recorder.storage.Disk;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,6 +21,9 @@ final class ClientRecord {
   private final Map<Integer, Long> acknowledgedLengths = new TreeMap<>();
   private final Map<Integer, ControlSession.Acquisition> acquisitions = new TreeMap<>();
   private final List<SealedLengths> seals = new ArrayList<>();
+
+  /** How many batches of each closed worker stream had been sent when its closure completed. */
+  private final Map<Integer, Integer> sentCountsAtClosure = new TreeMap<>();
 
   /** A promise that a schedule broke. */
   static final class Violation extends AssertionError {
@@ -43,7 +47,26 @@ final class ClientRecord {
     acquisition.batches().forEach(this::checkWasSent);
   }
 
+  void addClosure(int stream) {
+    sentCountsAtClosure.putIfAbsent(stream, sentBatches.getOrDefault(stream, List.of()).size());
+  }
+
+  /** Returns whether {@code lengths} has every acknowledged batch of the workers. */
+  boolean coversAcknowledgedWorkerBatches(Map<Integer, Long> lengths) {
+    return acknowledgedLengths.entrySet().stream()
+        .filter(entry -> !StreamIds.isControl(entry.getKey()))
+        .allMatch(entry -> lengths.getOrDefault(entry.getKey(), 0L) >= entry.getValue());
+  }
+
   void addSeal(SealedLengths seal) {
+    sentCountsAtClosure.forEach(
+        (stream, sentCount) -> {
+          if (seal.lengths().getCount(stream) > sentCount) {
+            throw new Violation(
+                "a seal has batch %d of stream %d, which was sent after the closure"
+                    .formatted(sentCount, stream));
+          }
+        });
     seals.add(seal);
     if (!seal.lengths().toMap().tailMap(0).equals(seals.getFirst().lengths().toMap().tailMap(0))) {
       throw new Violation("two seals differ in their worker streams: " + seals);

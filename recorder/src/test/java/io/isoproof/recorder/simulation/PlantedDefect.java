@@ -1,5 +1,6 @@
 package io.isoproof.recorder.simulation;
 
+import io.isoproof.recorder.protocol.ClosedStreams;
 import io.isoproof.recorder.protocol.CrashVector;
 import io.isoproof.recorder.protocol.Fence;
 import io.isoproof.recorder.protocol.GroupState;
@@ -40,7 +41,12 @@ enum PlantedDefect {
       GroupState group = state.group();
       storage.saveState(
           new DurableState(
-              new GroupState(group.vector(), Fence.NONE, group.seal(), group.established()),
+              new GroupState(
+                  group.vector(),
+                  Fence.NONE,
+                  group.seal(),
+                  group.established(),
+                  group.closedStreams()),
               state.complete(),
               state.invocationCounts()));
       return storage;
@@ -82,17 +88,22 @@ enum PlantedDefect {
     @Override
     Message.Summary alterReaderSummary(Message.Summary summary) {
       GroupState group = summary.group();
-      return new Message.Summary(
-          summary.recorder(),
-          new GroupState(group.vector(), Fence.NONE, group.seal(), group.established()),
-          summary.complete(),
-          summary.active(),
-          summary.sealStored(),
-          summary.fetchIntervalMillis(),
-          summary.firstReplacementMask(),
-          summary.lengths(),
-          summary.missingLengths(),
-          summary.invocationCounts());
+      return replaceGroup(
+          summary,
+          new GroupState(
+              group.vector(),
+              Fence.NONE,
+              group.seal(),
+              group.established(),
+              group.closedStreams()));
+    }
+  },
+
+  /** A reader counts the batches that recorders copy from each other after a stream's closure. */
+  READER_IGNORES_CLOSURE {
+    @Override
+    Message.Summary alterReaderSummary(Message.Summary summary) {
+      return replaceGroup(summary, summary.group().withClosedStreams(ClosedStreams.NONE));
     }
   };
 
@@ -118,6 +129,20 @@ enum PlantedDefect {
 
   PlantedDefect getDefectOfReplacement() {
     return this == REPLACEMENT_VOTES_BEFORE_CATCH_UP ? VOTE_BEFORE_CATCH_UP : this;
+  }
+
+  private static Message.Summary replaceGroup(Message.Summary summary, GroupState group) {
+    return new Message.Summary(
+        summary.recorder(),
+        group,
+        summary.complete(),
+        summary.active(),
+        summary.sealStored(),
+        summary.fetchIntervalMillis(),
+        summary.firstReplacementMask(),
+        summary.lengths(),
+        summary.missingLengths(),
+        summary.invocationCounts());
   }
 
   private static Message hideIncarnations(Message message, LongPredicate isHidden) {

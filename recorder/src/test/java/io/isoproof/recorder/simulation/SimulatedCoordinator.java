@@ -9,6 +9,7 @@ import io.isoproof.recorder.control.ControlSession;
 import io.isoproof.recorder.protocol.SealedLengths;
 import io.isoproof.recorder.protocol.StreamIds;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -33,6 +34,18 @@ final class SimulatedCoordinator {
 
   void requestSeal() {
     sealRequested = true;
+  }
+
+  /** Has no effect unless this coordinator runs and has an epoch. */
+  void closeWorkerStream(int workerStream) {
+    if (stream != 0) {
+      process.scheduleWithin(
+          1,
+          () -> {
+            session.closeWorkerStreams(Set.of(workerStream));
+            awaitResult(session.awaitClosedStreams(), _ -> clientRecord.addClosure(workerStream));
+          });
+    }
   }
 
   Optional<SealedLengths> getSeal() {

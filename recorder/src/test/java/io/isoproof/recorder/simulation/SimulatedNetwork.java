@@ -47,6 +47,10 @@ final class SimulatedNetwork {
     return processes.getLast();
   }
 
+  SimulatedProcess getProcess(int processId) {
+    return processes.get(processId);
+  }
+
   SimulatedProcess drawProcess() {
     return scheduler.drawElement(processes);
   }

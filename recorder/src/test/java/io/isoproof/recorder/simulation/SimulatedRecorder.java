@@ -14,7 +14,6 @@ import io.isoproof.recorder.storage.DamagedFileException;
 import io.isoproof.recorder.storage.RecorderStore;
 import io.isoproof.recorder.storage.StoreOptions;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /** The real {@link Replica} and {@link RecorderStore} on a simulated disk, with a supervisor. */
@@ -112,10 +111,6 @@ final class SimulatedRecorder {
 
   RecorderStatus.State getState() {
     return process.isListening() ? replica.getStatus().state() : RecorderStatus.State.UNREACHABLE;
-  }
-
-  void closeWorkerStream(int streamId) {
-    replica.closeWorkerStreams(Set.of(streamId));
   }
 
   int getReportedEpoch() {

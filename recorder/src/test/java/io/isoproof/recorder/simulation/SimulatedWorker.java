@@ -26,7 +26,7 @@ final class SimulatedWorker implements StateMachine, StreamWriter.Listener {
   private final int stream;
   private final ClientRecord clientRecord;
   private final PlantedDefect defect;
-  private final SimulatedProcess process;
+  final SimulatedProcess process;
   private final QuorumWriter writer;
   private final StateMachine machine;
   private long appendedCount;

@@ -37,6 +37,7 @@ final class Simulation {
     RELAY_CRASH,
     REPLACED_RECORDER,
     REPLACED_WORKER,
+    CLOSED_STREAM,
     SECOND_COORDINATOR,
     EARLY_SEAL
   }
@@ -52,6 +53,7 @@ final class Simulation {
   private final List<SimulatedReader> readers = new ArrayList<>();
   private final List<SimulatedRelay> relays = new ArrayList<>();
   private long faultCount;
+  private boolean sealRequested;
 
   Simulation(long seed, PlantedDefect defect) {
     this.defect = defect;
@@ -79,6 +81,9 @@ final class Simulation {
         "all batches are acknowledged",
         () -> workers.stream().allMatch(SimulatedWorker::isFinished));
     readers.add(new SimulatedReader(network, clientRecord, defect));
+    if (!sealRequested) {
+      awaitLiveReaders();
+    }
     SealedLengths seal = sealRun();
     clientRecord.checkFencesHeld();
     readers.forEach(reader -> clientRecord.checkSealsInclude(reader.getLengths()));
@@ -186,6 +191,7 @@ final class Simulation {
         workers.get(workers.size() - 2).kill();
         startWorker();
       }
+      case CLOSED_STREAM -> closeWorkerStream(recorder);
       case SECOND_COORDINATOR -> {
         do {
           startCoordinator();
@@ -193,10 +199,24 @@ final class Simulation {
       }
       case EARLY_SEAL -> {
         if (scheduler.drawChance(0.2)) {
+          sealRequested = true;
           coordinators.getLast().requestSeal();
         }
       }
     }
+  }
+
+  /** The worker may resume later with a recorder that has not heard of the closure. */
+  private void closeWorkerStream(SimulatedRecorder recorder) {
+    int stream = workers.size() - 2;
+    if (scheduler.drawChance(0.7)) {
+      pauseTemporarily(workers.get(stream).process);
+      pauseTemporarily(network.getProcess(recorder.getProcessId()));
+    }
+    scheduler.drawElement(coordinators).closeWorkerStream(stream);
+    // A closure is lost with its coordinator, and the worker must not then run for ever.
+    scheduler.scheduleWithin(FAULT_PERIOD_MILLIS, workers.get(stream)::kill);
+    startWorker();
   }
 
   private void loseDataIfMinority(SimulatedRecorder recorder, Runnable loseData) {
@@ -249,6 +269,20 @@ final class Simulation {
     }
     coordinators.add(new SimulatedCoordinator(network, clientRecord));
     return coordinators.getLast();
+  }
+
+  /** The sweep needs the recorded batches before the seal, also those of closed streams. */
+  private void awaitLiveReaders() {
+    runUntil(
+        "each reader has the acknowledged batches",
+        () -> {
+          if (!coordinators.getLast().isRunning()) {
+            startCoordinator();
+          }
+          return readers.stream()
+              .map(SimulatedReader::getLengths)
+              .allMatch(clientRecord::coversAcknowledgedWorkerBatches);
+        });
   }
 
   /** A delayed claim of an earlier coordinator can still fence the one that seals. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.codec.Checksums;
 import io.isoproof.history.storage.Membership;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.recorder.TestBatches;
@@ -17,6 +18,7 @@ import io.isoproof.recorder.replica.DurableState;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -162,6 +164,18 @@ final class RecorderStoreTest {
     openStore("a").saveState(COMPLETE_STATE);
 
     assertThat(openStore("a").getState().complete()).isTrue();
+  }
+
+  @Test
+  void readsAStateFileThatEndsBeforeTheClosedStreams() throws IOException {
+    openStore("a").saveState(COMPLETE_STATE);
+    byte[] current = disks.get("a").readFile(RunLayout.STATE_FILE).orElseThrow();
+    int contentLength = current.length - Checksums.BYTES - Integer.BYTES;
+    ByteBuffer released = ByteBuffer.wrap(Arrays.copyOf(current, contentLength + Checksums.BYTES));
+    released.putInt(contentLength, Checksums.computeChecksum(current, 0, contentLength));
+    disks.get("a").writeFile(RunLayout.STATE_FILE, released.array());
+
+    assertThat(openStore("a").getState()).isEqualTo(COMPLETE_STATE);
   }
 
   @Test
