@@ -170,7 +170,7 @@ final class RunLauncher {
     } else {
       System.out.println(outcome.summary().stripTrailing());
     }
-    return outcome.kind().getExitCode();
+    return outcome.computeExitCode();
   }
 
   static void requestEnd(RunFiles files, boolean byUser) {

@@ -50,6 +50,11 @@ record VerdictPhase(
             "Proofs may be missing from %1$s/proofs. 'isoproof heal %1$s' repeats the check.%n"
                 .formatted(directory);
       }
+      if (isPassWithoutResults(check.get())) {
+        summary +=
+            "The history is valid, but its results could not be stored. Free some disk space, then run 'isoproof heal %s'.%n"
+                .formatted(directory);
+      }
       outcome = new RunOutcome(check.get().kind(), summary);
     } else {
       outcome =
@@ -61,7 +66,7 @@ record VerdictPhase(
         outcome.summary(),
         // A seal can complete after its timeout. This result lacks it, so the run needs a heal.
         sealedLengths == null ? List.of() : awaitCompleteRecorders(outcome.kind()),
-        check.map(this::lacksProofs).orElse(true));
+        check.map(result -> lacksProofs(result) || isPassWithoutResults(result)).orElse(true));
   }
 
   /**
@@ -72,6 +77,13 @@ record VerdictPhase(
     return check.kind() == RunOutcome.Kind.INVALID
         && !check.filesWritten()
         && context.host().getManifest().usesFleet()
+        && !context.getConfiguration().database().belongsToCell();
+  }
+
+  /** A cell's root detects the missing files itself. */
+  private boolean isPassWithoutResults(CheckerMessage.CheckFinished check) {
+    return check.kind() == RunOutcome.Kind.VALID
+        && !check.filesWritten()
         && !context.getConfiguration().database().belongsToCell();
   }
 

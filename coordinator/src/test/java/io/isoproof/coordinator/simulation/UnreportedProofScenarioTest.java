@@ -51,6 +51,21 @@ class UnreportedProofScenarioTest extends SweepScenario {
   }
 
   @Test
+  void validRunDoesNotExitWithZeroUntilAHealHasWrittenItsResults() {
+    startRun(DatabaseDefect.NONE);
+    fleet.machines.forEach(machine -> machine.finalCheckMillis = 1_000);
+    run.scheduleInPhase(RunPhase.CHECKING, 0, () -> setDisksFull(true));
+    awaitOutcome(Kind.VALID);
+    assertThat(run.findOutcome().orElseThrow().computeExitCode()).isEqualTo(254);
+    setDisksFull(false);
+
+    assertThat(run.healRun()).isTrue();
+
+    awaitOutcome(Kind.VALID);
+    assertThat(run.findOutcome().orElseThrow().computeExitCode()).isZero();
+  }
+
+  @Test
   void healWithoutAnyAgentDoesNotWaitForTheCheckTimeout() {
     startRunWithSlowFinalCheck(DatabaseDefect.NONE);
     awaitOutcome(Kind.UNKNOWN);

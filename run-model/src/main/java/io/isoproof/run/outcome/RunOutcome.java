@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  *
  * @param summary the text for the user
  * @param completeRecorders the recorders known to hold the whole sealed history
- * @param checkUnfinished whether no checker gave a verdict, or the proofs of an invalid one
+ * @param checkUnfinished whether no checker gave a verdict, the proofs of an invalid one, or the
+ *     results of a valid one
  */
 public record RunOutcome(
     Kind kind, String summary, List<String> completeRecorders, boolean checkUnfinished) {
@@ -59,6 +60,11 @@ public record RunOutcome(
 
   public RunOutcome(Kind kind, String summary, List<String> completeRecorders) {
     this(kind, summary, completeRecorders, false);
+  }
+
+  /** Returns the exit code of the run. A pass whose results are not stored is an output error. */
+  public int computeExitCode() {
+    return (kind == Kind.VALID && checkUnfinished ? Kind.BAD_INPUT : kind).getExitCode();
   }
 
   /** Returns whether the seal or the check is left to {@code isoproof heal}. */
