@@ -12,7 +12,6 @@ public final class Transaction {
   private final List<MicroOperation> operations;
   private Node node;
   private boolean commitSent;
-  private boolean hasExplicitNode;
   private @Nullable String databaseTransactionId;
 
   public Transaction(List<? extends MicroOperation> operations, Node node) {
@@ -52,12 +51,6 @@ public final class Transaction {
   /** Records that the client routed this transaction to {@code node}. */
   public void setNode(Node node) {
     this.node = node;
-    hasExplicitNode = true;
-  }
-
-  /** Returns whether the client has called {@link #setNode}. */
-  public boolean hasExplicitNode() {
-    return hasExplicitNode;
   }
 
   /** Records that the commit may reach the database. Call it before sending the commit. */

@@ -161,7 +161,6 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               0,
               false,
               0,
-              List.of(),
               0L);
       sendRequest(
           connection,

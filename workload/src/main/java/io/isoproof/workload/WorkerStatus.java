@@ -1,13 +1,11 @@
 package io.isoproof.workload;
 
-import java.util.List;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A line on a worker process's standard output, printed each second, when a task ends, and after a
- * node's first commit after a gap. Counts are totals for this incarnation. Histograms cover the
- * time since the previous line, in microseconds, as {@link Histograms} encodes them.
+ * A line on a worker process's standard output, printed each second and when a task ends. Counts
+ * are totals for this incarnation. Histograms cover the time since the previous line, in
+ * microseconds, as {@link Histograms} encodes them.
  *
  * @param lastResult the result of the task that completed last
  * @param invocationTotal the highest run-wide total of recorded invocations that the process saw
@@ -21,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param workloadMillis the time since the run's workload began, or 0 before this process joins it
  * @param hasReceivedRequest if true, the process ignores any further {@link WorkerRequest.Start}
  * @param recordedBatchCount this stream's batches that a majority has acknowledged
- * @param nodeCommits one entry for each node with a known commit, as {@link NodeCommitTimes}
- *     selects it
  * @param driverLoadMillis how long the plugin's {@code loadDriver} took, or null until it returns
  */
 public record WorkerStatus(
@@ -45,37 +41,9 @@ public record WorkerStatus(
     long workloadMillis,
     boolean hasReceivedRequest,
     long recordedBatchCount,
-    List<NodeCommits> nodeCommits,
     @Nullable Long driverLoadMillis) {
   public boolean hasCompletedTask(long taskId) {
     return lastResult != null && lastResult.taskId() == taskId;
-  }
-
-  /** Returns a copy with {@code commits}, and without the latencies and the error. */
-  public WorkerStatus repeatWithCommits(List<NodeCommits> commits) {
-    String noLatencies = Histograms.encodeHistogram(new Histogram(Histograms.SIGNIFICANT_DIGITS));
-    return new WorkerStatus(
-        streamId,
-        phase,
-        lastResult,
-        okCount,
-        failCount,
-        indeterminateCount,
-        recordedCount,
-        sweptKeyCount,
-        invocationTotal,
-        noLatencies,
-        noLatencies,
-        null,
-        recordingStalled,
-        majorityReplied,
-        appendOkCount,
-        clockMillis,
-        workloadMillis,
-        hasReceivedRequest,
-        recordedBatchCount,
-        commits,
-        driverLoadMillis);
   }
 
   /**

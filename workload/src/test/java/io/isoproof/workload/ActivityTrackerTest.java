@@ -39,7 +39,6 @@ class ActivityTrackerTest {
             0,
             true,
             1,
-            List.of(),
             0L);
     tracker
         .addStatus(status, okCount - appendOkCount)

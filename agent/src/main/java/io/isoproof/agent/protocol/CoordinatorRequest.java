@@ -27,22 +27,11 @@ public sealed interface CoordinatorRequest extends Request<Void> {
    * line. Output lines are in order, and are sent again if a report fails.
    *
    * @param clockMillis the clock of {@link ProcessEvent#id}, read after {@code status}
-   * @param previousReplyMillis the same clock when the previous report on this connection was
-   *     answered, or null if it was not
    */
   record Report(
       AgentStatus status,
       List<WorkerStatus> workerStatuses,
       List<JsonNode> checkerOutput,
-      long clockMillis,
-      @Nullable Long previousReplyMillis)
-      implements CoordinatorRequest {
-    public Report(
-        AgentStatus status,
-        List<WorkerStatus> workerStatuses,
-        List<JsonNode> checkerOutput,
-        long clockMillis) {
-      this(status, workerStatuses, checkerOutput, clockMillis, null);
-    }
-  }
+      long clockMillis)
+      implements CoordinatorRequest {}
 }

@@ -42,9 +42,6 @@ final class ReportSender {
   /** Completes when the report in flight is answered, fails or is abandoned. */
   private @Nullable CompletableFuture<Boolean> pendingDelivery;
 
-  /** When {@link #coordinator} answered the last report, or null if it did not. */
-  private @Nullable Long lastReplyMillis;
-
   private long nextReportMillis;
   private boolean stopped;
 
@@ -58,7 +55,6 @@ final class ReportSender {
     intervalSeconds = newIntervalSeconds;
     if (!link.equals(coordinator)) {
       coordinator = link;
-      lastReplyMillis = null;
       if (pendingDelivery != null) {
         pendingDelivery.complete(false);
       }
@@ -128,16 +124,12 @@ final class ReportSender {
       nextReportMillis = nowMillis + TimeUnit.SECONDS.toMillis(intervalSeconds);
       CompletableFuture<Boolean> delivery = new CompletableFuture<>();
       pendingDelivery = delivery;
-      Long previousReplyMillis = lastReplyMillis;
-      host.executeTask(() -> sendReport(link, delivery, previousReplyMillis));
+      host.executeTask(() -> sendReport(link, delivery));
     }
   }
 
   /** Takes the lines after the status, so an exit never precedes the process's last line. */
-  private void sendReport(
-      CoordinatorLink link,
-      CompletableFuture<Boolean> delivery,
-      @Nullable Long previousReplyMillis) {
+  private void sendReport(CoordinatorLink link, CompletableFuture<Boolean> delivery) {
     List<WorkerStatus> sentStatuses = new ArrayList<>();
     List<JsonNode> sentOutput = new ArrayList<>();
     try {
@@ -145,9 +137,7 @@ final class ReportSender {
       workerStatuses.drainTo(sentStatuses);
       checkerOutput.drainTo(sentOutput);
       var _ =
-          link.sendReport(
-                  new Report(
-                      status, sentStatuses, sentOutput, host.getClockMillis(), previousReplyMillis))
+          link.sendReport(new Report(status, sentStatuses, sentOutput, host.getClockMillis()))
               .whenComplete((_, error) -> delivery.complete(error == null));
     } catch (RuntimeException e) {
       LOGGER.error("Cannot create a report", e);
@@ -160,12 +150,11 @@ final class ReportSender {
                 sentStatuses.reversed().forEach(workerStatuses::addFirst);
                 sentOutput.reversed().forEach(checkerOutput::addFirst);
               }
-              finishReport(link, delivered);
+              finishReport();
             });
   }
 
-  private synchronized void finishReport(CoordinatorLink link, boolean delivered) {
-    lastReplyMillis = delivered && link.equals(coordinator) ? host.getClockMillis() : null;
+  private synchronized void finishReport() {
     pendingDelivery = null;
     sendDueReport();
   }

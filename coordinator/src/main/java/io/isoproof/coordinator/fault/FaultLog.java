@@ -205,11 +205,6 @@ public final class FaultLog {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** Returns the nodes that a {@code clients} partition may be cutting off. */
-  public List<String> listNodesCutFromClients() {
-    return openFaults.stream().flatMap(fault -> fault.listNodesCutFromClients().stream()).toList();
-  }
-
   /** Returns the started faults that are intended, applied or stuck. */
   public List<FaultRecord> listOpenFaults() {
     return openFaults.stream().map(OpenFault::getRecord).toList();

@@ -5,7 +5,6 @@ import io.isoproof.coordinator.fault.FaultEffects.Reply;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.schedule.FaultSpecification;
-import io.isoproof.run.schedule.PartitionShape;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.HashSet;
@@ -292,16 +291,6 @@ final class OpenFault {
     return !applyRequested && effects.getClockMillis() < healStartMillis
         ? fault.targets()
         : progress.listAffectedNodes();
-  }
-
-  List<String> listNodesCutFromClients() {
-    FaultSpecification fault = record.specification();
-    return fault.role() == TargetRole.DATABASE
-            && fault.affectsNodeLinks()
-            && fault.shape() == PartitionShape.CLIENTS
-            && !progress.getUnhealedAgents().isEmpty()
-        ? fault.targets()
-        : List.of();
   }
 
   /** Returns where the fault is stuck now. Its logged record stays stuck until it is healed. */

@@ -76,10 +76,6 @@ public final class AgentSession {
   private OptionalLong reportOffsetMillis = OptionalLong.empty();
 
   private long reportAgeMillis;
-  private long reportUncertaintyMillis;
-
-  /** When the last report on this connection arrived, or before that when the run was opened. */
-  private long lastExchangeMillis;
 
   private long lastContactMillis;
   private long lastContactRunningMillis;
@@ -190,9 +186,6 @@ public final class AgentSession {
     }
     runState = RunState.OPENING;
     long requestMillis = loop.getClockMillis();
-    if (reportOffsetMillis.isEmpty()) {
-      lastExchangeMillis = requestMillis;
-    }
     int requestGeneration = generation;
     loop.handleCompletion(
         sendRequest(request),
@@ -369,24 +362,10 @@ public final class AgentSession {
     return reportAgeMillis;
   }
 
-  /**
-   * Returns by how much the last report may be older than {@link #getReportAgeMillis}, which omits
-   * a constant delay.
-   */
-  public long getReportUncertaintyMillis() {
-    return reportUncertaintyMillis;
-  }
-
   void processReport(CoordinatorRequest.Report report) {
     long offsetMillis = report.clockMillis() - loop.getClockMillis();
     reportAgeMillis = Math.max(0, reportOffsetMillis.orElse(offsetMillis) - offsetMillis);
     reportOffsetMillis = OptionalLong.of(offsetMillis);
-    // The agent got the reply to its previous report, or the run, after lastExchangeMillis.
-    Long replyMillis = report.previousReplyMillis();
-    long earliestMillis =
-        lastExchangeMillis + (replyMillis == null ? 0 : report.clockMillis() - replyMillis);
-    lastExchangeMillis = loop.getClockMillis();
-    reportUncertaintyMillis = Math.max(0, lastExchangeMillis - reportAgeMillis - earliestMillis);
     updateStatus(report.status());
   }
 

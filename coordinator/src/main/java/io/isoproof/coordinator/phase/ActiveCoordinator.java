@@ -16,7 +16,6 @@ import io.isoproof.coordinator.run.DatabaseAccess;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.ExitMonitor;
 import io.isoproof.coordinator.supervisor.HangDetector;
-import io.isoproof.coordinator.supervisor.NodeCommitTracker;
 import io.isoproof.coordinator.supervisor.RecorderSupervisor;
 import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.recorder.ControlClient;
@@ -225,9 +224,6 @@ final class ActiveCoordinator {
       boolean hasPredecessor = manifest.placement() != null;
       ExitMonitor exitMonitor = new ExitMonitor(context);
       fleet.addReportListener(new HangDetector(context)::processReport);
-      NodeCommitTracker commits = new NodeCommitTracker();
-      fleet.addReportListener(
-          (agent, report) -> commits.processReport(agent, report, context.getClockMillis()));
       RecorderSupervisor recorders =
           new RecorderSupervisor(context, client, exitMonitor, hasPredecessor);
       fleet.openRun(context.database().getAssignment(), 0);
@@ -246,8 +242,7 @@ final class ActiveCoordinator {
           new RunPhases(
               context,
               predecessorLog,
-              Supervisors.startSupervisors(
-                  context, predecessorLog, exitMonitor, commits, recorders));
+              Supervisors.startSupervisors(context, predecessorLog, exitMonitor, recorders));
       return phases.runPhases();
     } catch (LostHistoryException _) {
       return RunOutcome.createUnknown(

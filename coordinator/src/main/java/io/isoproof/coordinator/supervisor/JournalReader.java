@@ -24,11 +24,6 @@ final class JournalReader {
     this.log = log;
   }
 
-  /** Returns whether {@link #logEvent} has converted {@code event}. */
-  boolean hasLogged(AgentSession agent, String processName, ProcessEvent event) {
-    return durabilityByEvent.containsKey(new EventKey(agent.getName(), processName, event.id()));
-  }
-
   /** Call it for each report of {@code event}. It calls {@code converter} at most once. */
   void logEvent(
       AgentSession agent,

@@ -8,7 +8,6 @@ import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.run.RunContext;
-import io.isoproof.coordinator.supervisor.FailedStartReviewer.Progress;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeState;
@@ -23,7 +22,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +80,6 @@ final class NodeObserver {
   private final long minResumedMillis;
 
   private final JournalReader journal;
-  private final FailedStartReviewer startReviewer;
   private final Map<String, Observation> observationsByNode = new LinkedHashMap<>();
   private final Map<String, List<Observation>> observationsByAgent = new HashMap<>();
 
@@ -98,11 +95,7 @@ final class NodeObserver {
   /** After the seal has begun, the nodes' end is not a part of the run. */
   private boolean finished;
 
-  NodeObserver(
-      RunContext context,
-      RunLog predecessorLog,
-      NodeCommitTracker commits,
-      LongSupplier elapsedMillis) {
+  NodeObserver(RunContext context, RunLog predecessorLog, LongSupplier elapsedMillis) {
     this.context = context;
     this.elapsedMillis = elapsedMillis;
     timeline = predecessorLog.getNodeTimeline().copyTimeline();
@@ -113,7 +106,6 @@ final class NodeObserver {
     minResumedMillis =
         Math.max(inheritedElapsedMillis, predecessorLog.getLastPhase() == RunPhase.RUNNING ? 1 : 0);
     journal = new JournalReader(context.log());
-    startReviewer = new FailedStartReviewer(commits, context.getClockMillis());
     finished = !context.log().canWorkersRecord();
     stopping = predecessorLog.hasFinalStopStarted();
     for (Placement.Location location : context.getPlacement().nodes()) {
@@ -145,16 +137,6 @@ final class NodeObserver {
     return timeline;
   }
 
-  /** Notes that the readiness checks of {@code nodes} cannot succeed now. Call it periodically. */
-  void recordBlockedChecks(Collection<String> nodes) {
-    startReviewer.recordBlockedChecks(nodes, context.getClockMillis());
-  }
-
-  /** Returns whether the node must not start before its last exit has been logged. */
-  boolean isExitPending(String node) {
-    return !finished && startReviewer.isReviewPending(node);
-  }
-
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
     long agentMillis = report.clockMillis() + agent.getReportAgeMillis();
     // A successor cannot date an event before it has resumed the clock. The agent repeats it.
@@ -174,9 +156,9 @@ final class NodeObserver {
         }
         continue;
       }
-      boolean isJournalLogged = logEvents(agent, observation, process.events(), agentMillis);
+      logEvents(agent, observation, process.events(), agentMillis);
       observation.reportRunningMillis = context.loop().getRunningMillis();
-      if (!isJournalLogged || agent.getReportAgeMillis() > MAX_REPORT_AGE_MILLIS) {
+      if (agent.getReportAgeMillis() > MAX_REPORT_AGE_MILLIS) {
         continue;
       }
       observation.seenElapsedMillis = elapsedMillis.getAsLong();
@@ -204,56 +186,14 @@ final class NodeObserver {
     }
   }
 
-  /** Returns false if an event and its successors wait for a later report. */
-  private boolean logEvents(
+  private void logEvents(
       AgentSession agent, Observation observation, List<ProcessEvent> events, long agentMillis) {
     for (ProcessEvent event : events) {
-      if (stopping && event.kind() == ProcessEvent.Kind.STOPPED && event.timeKnown()) {
-        continue;
+      if (!(stopping && event.kind() == ProcessEvent.Kind.STOPPED && event.timeKnown())) {
+        journal.logEvent(
+            agent, observation.node, event, () -> applyEvent(observation, event, agentMillis));
       }
-      Progress progress = reviewStart(agent, observation, event, agentMillis).orElse(null);
-      if (progress == null) {
-        return false;
-      }
-      journal.logEvent(
-          agent,
-          observation.node,
-          event,
-          () -> applyEvent(observation, event, progress, agentMillis));
     }
-    return true;
-  }
-
-  /** Returns empty while the review of a failed restart awaits evidence. */
-  private Optional<Progress> reviewStart(
-      AgentSession agent, Observation observation, ProcessEvent event, long agentMillis) {
-    if (event.kind() != ProcessEvent.Kind.START_FAILED
-        || !timeline.hasBeenUp(observation.node)
-        || elapsedMillis.getAsLong() == 0
-        || journal.hasLogged(agent, observation.node, event)
-        || interpretEvent(observation, event, Progress.STARTING, agentMillis).failed()
-        || !interpretEvent(observation, event, Progress.COMMITTED, agentMillis).failed()) {
-      return Optional.of(Progress.STARTING);
-    }
-    long nowMillis = context.getClockMillis();
-    return startReviewer.reviewExit(
-        observation.node,
-        event,
-        nowMillis - agentMillis,
-        agent.getReportUncertaintyMillis(),
-        nowMillis,
-        context.fleet().getReportDelayMillis());
-  }
-
-  private NodeEvents.Meaning interpretEvent(
-      Observation observation, ProcessEvent event, Progress startProgress, long agentMillis) {
-    return NodeEvents.interpretEvent(
-        observation.node,
-        event,
-        computeEventMillis(observation, event, agentMillis),
-        timeline.findObservedState(observation.node),
-        startProgress,
-        context.database());
   }
 
   /** An event's time is its age on the agent's clock, and lies between two reports. */
@@ -273,23 +213,27 @@ final class NodeObserver {
     return Math.max(eventMillis, Math.min(unpausedMillis, inheritedElapsedMillis));
   }
 
-  private NodeChanged applyEvent(
-      Observation observation, ProcessEvent event, Progress startProgress, long agentMillis) {
-    startReviewer.recordEvent(observation.node);
+  private NodeChanged applyEvent(Observation observation, ProcessEvent event, long agentMillis) {
     long eventMillis = computeEventMillis(observation, event, agentMillis);
-    NodeEvents.Meaning meaning = interpretEvent(observation, event, startProgress, agentMillis);
+    NodeEvents.NodeTransition transition =
+        NodeEvents.interpretEvent(
+            observation.node,
+            event,
+            eventMillis,
+            timeline.findObservedState(observation.node),
+            context.database());
     NodeChanged change =
         new NodeChanged(
             context.getWallTimeMillis(),
             eventMillis,
             observation.node,
             observation.agent,
-            meaning.state(),
+            transition.state(),
             event.id(),
-            context.database().redactSecrets(meaning.reason()),
-            meaning.failed(),
+            transition.reason(),
+            transition.failed(),
             false,
-            meaning.stopUnobserved(),
+            transition.stopUnobserved(),
             null);
     if (timeline.addChange(change)) {
       printChange(change);
@@ -321,7 +265,6 @@ final class NodeObserver {
                         || context.fleet().findConnectedAgent(observation.agent).isEmpty())
             .toList();
     silent.forEach(this::logSilence);
-    recordBlockedChecks(silent.stream().map(observation -> observation.node).toList());
     if (silent.size() == observationsByNode.size()
         && silent.stream().noneMatch(observation -> observation.awaitsReport)) {
       isolatedRunningMillis = context.loop().getRunningMillis();

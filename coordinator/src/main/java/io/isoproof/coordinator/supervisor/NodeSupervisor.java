@@ -13,7 +13,6 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.transport.RequestFailedException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,14 +40,10 @@ public final class NodeSupervisor {
   private List<ManagedNode> lateNodes = List.of();
 
   /** {@code elapsedMillis} returns the time since the workload started, and 0 before that. */
-  NodeSupervisor(
-      RunContext context,
-      RunLog predecessorLog,
-      NodeCommitTracker commits,
-      LongSupplier elapsedMillis) {
+  NodeSupervisor(RunContext context, RunLog predecessorLog, LongSupplier elapsedMillis) {
     this.context = context;
     finalStopStarted = predecessorLog.hasFinalStopStarted();
-    observer = new NodeObserver(context, predecessorLog, commits, elapsedMillis);
+    observer = new NodeObserver(context, predecessorLog, elapsedMillis);
     context
         .getPlacement()
         .nodes()
@@ -62,11 +57,6 @@ public final class NodeSupervisor {
 
   public NodeTimeline getTimeline() {
     return observer.getTimeline();
-  }
-
-  /** Notes that a fault cuts {@code nodes} from readiness checks now. Call it periodically. */
-  void recordBlockedChecks(Collection<String> nodes) {
-    observer.recordBlockedChecks(nodes);
   }
 
   public boolean hasFinalStopStarted() {
@@ -281,10 +271,7 @@ public final class NodeSupervisor {
         return;
       }
       startingPid = 0;
-      if (!finalStopStarted
-          && agent.needsStart(name)
-          && !observer.isExitPending(name)
-          && startThrottle.tryAcquire()) {
+      if (!finalStopStarted && agent.needsStart(name) && startThrottle.tryAcquire()) {
         observer.recordStartRequest(name);
         agent.startProcess(
             new AgentRequest.StartNode(name, getTimeline().hasBeenUp(name)), this::handleRefusal);

@@ -23,12 +23,11 @@ public record Supervisors(
       RunContext context,
       RunLog predecessorLog,
       ExitMonitor exitMonitor,
-      NodeCommitTracker commits,
       RecorderSupervisor recorders) {
     WorkloadMetrics metrics = new WorkloadMetrics();
     metrics.inheritRecordedTotal(predecessorLog.getSamples());
     var sampler = new MetricsSampler(context, metrics, recorders);
-    var nodes = new NodeSupervisor(context, predecessorLog, commits, sampler::getElapsedMillis);
+    var nodes = new NodeSupervisor(context, predecessorLog, sampler::getElapsedMillis);
     var workers =
         new WorkerSupervisor(
             context, exitMonitor, recorders, metrics, predecessorLog.getWorkerAssignments());
@@ -42,11 +41,6 @@ public record Supervisors(
             nodes,
             recorders,
             () -> locateMovableProcesses(workers, checker));
-    context
-        .loop()
-        .addPeriodicTask(
-            RunContext.RECONCILE_PERIOD,
-            () -> nodes.recordBlockedChecks(faults.getFaultLog().listNodesCutFromClients()));
     var logs = new LogMonitor(context, predecessorLog);
     context
         .loop()

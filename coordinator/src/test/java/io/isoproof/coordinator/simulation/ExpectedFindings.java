@@ -12,14 +12,12 @@ import io.isoproof.coordinator.simulation.RunTruth.Node;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.TargetRole;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -299,43 +297,7 @@ record ExpectedFindings(RunTruth truth) {
         hasUnreadLog
             || isUnobserved
             || (needsAgent && mayBeUnobserved(node))
-            || (health.nodeExits() && mayHideRestartExit(node))
             || (sweeps() && health.convergence() && mayLeaveUnchecked(node)));
-  }
-
-  /** Returns whether the node exited in a restart when its readiness may have been unobservable. */
-  private boolean mayHideRestartExit(Node node) {
-    boolean mayListen = truth.run.restartExit != RestartExit.BEFORE_LISTENING;
-    return node.isDefective()
-        && isRestartExitDisturbed(
-            node.database(),
-            failure ->
-                failure.hidesAgent(node.machine())
-                    || (mayListen && truth.disturbsCoordinator(failure)),
-            mayListen
-                ? Set.of(TargetRole.AGENT, TargetRole.COORDINATOR)
-                : Set.of(TargetRole.AGENT));
-  }
-
-  /** Returns whether a failure or a fault of one of {@code roles} is near an exit in a restart. */
-  private boolean isRestartExitDisturbed(
-      SimulatedDatabase database, Predicate<InjectedFailure> condition, Set<TargetRole> roles) {
-    long startMillis = truth.run.getStartMillis(RunPhase.RUNNING);
-    for (long exitMillis : database.restartExitMillis) {
-      long fromMillis = exitMillis - RunTruth.DETECTION_MILLIS;
-      long toMillis = exitMillis + RunTruth.DETECTION_MILLIS;
-      if (truth.hasFailure(fromMillis, toMillis, condition)
-          || truth.schedule.stream()
-              .anyMatch(
-                  fault ->
-                      roles.contains(fault.specification().role())
-                          && startMillis + fault.startMillis() <= toMillis
-                          && startMillis + fault.startMillis() + fault.durationMillis()
-                              >= fromMillis)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns whether a finished sweep may be unable to tell whether the node converges. */
@@ -512,8 +474,9 @@ record ExpectedFindings(RunTruth truth) {
   /** A server that exits in its recovery begins it again, within the same timeout. */
   private boolean missesRecoveryAfterExit(Node node) {
     return node.isDefective()
-        && node.database().restartExitMillis.stream()
-            .anyMatch(exitMillis -> missesRecoveryAround(node, exitMillis));
+        && node.database().unrequestedExits.stream()
+            .anyMatch(
+                exit -> !exit.wasKnownReady() && missesRecoveryAround(node, exit.timeMillis()));
   }
 
   /** Counts from the node's first start in the interval without readiness at {@code exitMillis}. */
@@ -578,22 +541,11 @@ record ExpectedFindings(RunTruth truth) {
     return checks;
   }
 
+  /** Every unrequested exit fails, ready or not, unless the plugin declares it normal. */
   private Certainty hasFailedExit(SimulatedDatabase database) {
-    // Only a worker's status and the node's report show that a server committed before its exit.
-    SimulatedMachine workerMachine = database.exitCommitMachine;
-    SimulatedMachine nodeMachine = truth.getDefectiveNode(database).machine();
-    boolean mayLoseCommit =
-        workerMachine != null
-            && isRestartExitDisturbed(
-                database,
-                failure ->
-                    (failure.victim() == Victim.WORKER && failure.machine().equals(workerMachine))
-                        || failure.stopsWorkers(workerMachine)
-                        || failure.hidesAgent(nodeMachine)
-                        || truth.disturbsCoordinator(failure),
-                Set.of(TargetRole.WORKER, TargetRole.AGENT, TargetRole.COORDINATOR));
-    return isReported(database, DatabaseDefect.NODE_EXIT)
-        .and(Certainty.of(!mayLoseCommit, true))
+    return matchAny(
+            database.unrequestedExits.stream().filter(exit -> !exit.isDeclaredNormal()),
+            exit -> isReported(database, exit.timeMillis()))
         .or(
             isReported(
                 database, DatabaseDefect.PANICS_IN_SHUTDOWN, DatabaseDefect.HANGS_IN_SHUTDOWN))
@@ -663,11 +615,14 @@ record ExpectedFindings(RunTruth truth) {
 
   /** Returns whether the cluster has one of {@code defects}, and its agent could report that. */
   private Certainty isReported(SimulatedDatabase database, DatabaseDefect... defects) {
-    if (!List.of(defects).contains(database.defect) || !database.hasDefectOccurred()) {
-      return NO;
-    }
+    return List.of(defects).contains(database.defect) && database.hasDefectOccurred()
+        ? isReported(database, database.getDefectMillis())
+        : NO;
+  }
+
+  /** Returns whether the last node's agent could report what happened at {@code defectMillis}. */
+  private Certainty isReported(SimulatedDatabase database, long defectMillis) {
     SimulatedMachine machine = truth.getDefectiveNode(database).machine();
-    long defectMillis = database.getDefectMillis();
     long reportMillis = defectMillis + RunTruth.DETECTION_MILLIS;
     boolean isReportedAtOnce =
         !truth.hasFailure(

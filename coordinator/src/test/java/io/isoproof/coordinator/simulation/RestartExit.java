@@ -4,11 +4,11 @@ package io.isoproof.coordinator.simulation;
 enum RestartExit {
   NONE,
 
-  /** A correct node exits in its recovery, and has not opened its port. */
-  BEFORE_LISTENING,
+  /** The node exits at the end of its recovery, with a code that the plugin declares normal. */
+  DECLARED_IN_RECOVERY,
 
-  /** A correct node opens its port at once, and exits in its recovery. */
-  WHILE_LISTENING,
+  /** The same with another code. */
+  UNDECLARED_IN_RECOVERY,
 
   /** {@link DatabaseDefect#NODE_EXIT} occurs at the node's first commit. */
   AT_FIRST_COMMIT

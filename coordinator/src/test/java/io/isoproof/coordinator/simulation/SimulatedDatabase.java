@@ -38,6 +38,13 @@ final class SimulatedDatabase {
   /** What a client learns. The reads in {@code operations} have values if it committed. */
   record Reply(Outcome outcome, List<MicroOperation> operations, int nodeIndex) {}
 
+  /** An exit of the last node that nobody requested. */
+  record Exit(long timeMillis, int exitCode, boolean wasKnownReady) {
+    boolean isDeclaredNormal() {
+      return exitCode == NORMAL_EXIT_CODE;
+    }
+  }
+
   final DatabaseDefect defect;
   final int clusterIndex;
   final int nodeCount;
@@ -49,9 +56,6 @@ final class SimulatedDatabase {
 
   /** Whether an unpinned client fails over to the primary, and does not report who answered. */
   boolean hidesFailover;
-
-  /** How long before its commit a transaction started, as if it had waited for a connection. */
-  int connectionWaitMillis;
 
   /** How long a new worker process takes to load its driver, and commits nothing. */
   int driverLoadMillis;
@@ -103,11 +107,7 @@ final class SimulatedDatabase {
   /** Whether the last node has exited without a request. */
   boolean hasNodeExited;
 
-  /** When it did so after a restart, before it was known to be ready. */
-  final List<Long> restartExitMillis = new ArrayList<>();
-
-  /** The machine of the worker process whose commit caused that exit, or null. */
-  SimulatedMachine exitCommitMachine;
+  final List<Exit> unrequestedExits = new ArrayList<>();
 
   /** Whether the defect also stalls the last node. */
   boolean alsoStalls;
@@ -552,15 +552,13 @@ final class SimulatedDatabase {
       case NONE -> {
         if (isServing && exitsNormally) {
           exitsNormally = false;
-          hasNodeExited = true;
-          node.exitProcess(NORMAL_EXIT_CODE);
+          node.exitWithoutRequest(NORMAL_EXIT_CODE);
         }
       }
       case NODE_EXIT -> {
         if (isServing) {
           markDefect();
-          hasNodeExited = true;
-          node.exitProcess(simulator.drawElement(EXIT_CODES));
+          node.exitWithoutRequest(simulator.drawElement(EXIT_CODES));
         }
       }
       default -> {}

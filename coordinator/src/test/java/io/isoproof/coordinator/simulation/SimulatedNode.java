@@ -14,6 +14,9 @@ final class SimulatedNode extends SimulatedProcess {
   /** Whether it never serves. */
   boolean broken;
 
+  /** What it has printed. */
+  String output = "";
+
   private long checkedMillis = Long.MAX_VALUE;
   private final SimulatedRun run;
   private final long recoveredMillis;
@@ -47,41 +50,37 @@ final class SimulatedNode extends SimulatedProcess {
     if (broken) {
       database.brokenMillis = simulator.getNowMillis();
     }
-    if (broken && database.defect == DatabaseDefect.EXITS_AFTER_RESTART) {
-      exitAfterRestart(1);
-    }
-    if (failsInRecovery() && simulator.getNowMillis() >= recoveredMillis) {
-      exitAfterRestart(1);
+    if ((broken && database.defect == DatabaseDefect.EXITS_AFTER_RESTART)
+        || (failsInRecovery() && simulator.getNowMillis() >= recoveredMillis)) {
+      exitWithoutRequest(
+          run.restartExit == RestartExit.DECLARED_IN_RECOVERY
+              ? SimulatedDatabase.NORMAL_EXIT_CODE
+              : 1);
     }
     database.copyLog(this);
   }
 
-  private void exitAfterRestart(int exitCode) {
+  void exitWithoutRequest(int exitCode) {
+    simulator.addTrace("%s exits with code %d".formatted(name, exitCode));
     database.hasNodeExited = true;
-    database.restartExitMillis.add(simulator.getNowMillis());
+    database.unrequestedExits.add(
+        new SimulatedDatabase.Exit(simulator.getNowMillis(), exitCode, isKnownReady()));
     exitProcess(exitCode);
   }
 
   private boolean failsInRecovery() {
     return database.defect == DatabaseDefect.NONE
-        && (restartExit == RestartExit.BEFORE_LISTENING
-            || restartExit == RestartExit.WHILE_LISTENING);
+        && (restartExit == RestartExit.DECLARED_IN_RECOVERY
+            || restartExit == RestartExit.UNDECLARED_IN_RECOVERY);
   }
 
   /** Notes that a transaction of the workload has committed through this node. */
-  void observeCommit(SimulatedWorker worker) {
+  void observeCommit() {
     if (restartExit == RestartExit.AT_FIRST_COMMIT && hasDefect(DatabaseDefect.NODE_EXIT)) {
       database.markDefect();
       database.defectDelayMillis = simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING);
-      database.exitCommitMachine = worker.machine;
-      exitAfterRestart(PANIC_EXIT_CODE);
+      exitWithoutRequest(PANIC_EXIT_CODE);
     }
-  }
-
-  boolean isListening() {
-    return failsInRecovery()
-        ? restartExit == RestartExit.WHILE_LISTENING
-        : !broken && simulator.getNowMillis() >= recoveredMillis;
   }
 
   @Override

@@ -202,11 +202,6 @@ final class SimulatedProcessControl implements ProcessControl {
   }
 
   @Override
-  public boolean isPortClosed() {
-    return isAlive() && !((SimulatedNode) process).isListening();
-  }
-
-  @Override
   public void markReady() {}
 
   @Override
@@ -221,7 +216,7 @@ final class SimulatedProcessControl implements ProcessControl {
 
   @Override
   public String readLastOutput() {
-    return "";
+    return process instanceof SimulatedNode node ? node.output : "";
   }
 
   @Override

@@ -9,8 +9,6 @@ import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.CommitSpans;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.KeySelection;
-import io.isoproof.workload.NodeCommitTimes;
-import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
@@ -53,7 +51,6 @@ final class SimulatedWorker extends SimulatedProcess {
   private final Consumer<Object> output;
   private final List<ActivityRecorded> unrecordedActivities = new ArrayList<>();
   private final CommitSpans commitSpans = new CommitSpans();
-  private final NodeCommitTimes commitTimes = new NodeCommitTimes();
   private ActivityTracker activityTracker;
   private Long markerKey;
   private WorkerRequest task;
@@ -74,7 +71,6 @@ final class SimulatedWorker extends SimulatedProcess {
   private Long slowProbeEndMillis;
   private final long startupEndMillis;
   private final long driverLoadMillis;
-  private WorkerStatus lastStatus;
 
   SimulatedWorker(
       SimulatedMachine machine,
@@ -241,7 +237,7 @@ final class SimulatedWorker extends SimulatedProcess {
     recordTransaction(reply, SweepKind.NONE);
     if (reply.outcome() == Outcome.OK) {
       workloadOkCount += run.transactionWeight;
-      recordNodeCommits();
+      notifyServingNodes();
       commitSpans.addCommit(machine.getClockMillis());
       run.observer.observePlanCommit(
           this, activityTracker.computeWorkloadMillis(machine.getClockMillis()));
@@ -252,24 +248,11 @@ final class SimulatedWorker extends SimulatedProcess {
   }
 
   /** The process has a client for each node, which forwards its transactions to the primary. */
-  private void recordNodeCommits() {
+  private void notifyServingNodes() {
     for (int index = 0; index < database.nodeCount; index++) {
       SimulatedNode node = database.getNode(index);
-      boolean serves = canReach(node) && node.isServing() && database.hasQuorum(index);
-      if (serves && (!database.hidesFailover || database.nodeCount == 1)) {
-        boolean isFirst =
-            commitTimes.addCommit(
-                new NodeCommits(
-                    node.name,
-                    machine.getClockMillis() - database.connectionWaitMillis,
-                    machine.getClockMillis()));
-        // Each message draws a delay, so other schedules omit this one and keep their seeds.
-        if (isFirst && lastStatus != null && run.restartExit == RestartExit.AT_FIRST_COMMIT) {
-          output.accept(lastStatus.repeatWithCommits(commitTimes.takeCommits()));
-        }
-      }
-      if (serves) {
-        node.observeCommit(this);
+      if (canReach(node) && node.isServing() && database.hasQuorum(index)) {
+        node.observeCommit();
       }
     }
   }
@@ -337,7 +320,6 @@ final class SimulatedWorker extends SimulatedProcess {
                 : activityTracker.computeWorkloadMillis(machine.getClockMillis()),
             hasReceivedRequest,
             batchCount,
-            commitTimes.takeCommits(),
             isDriverLoaded() ? driverLoadMillis : null);
     if (activityTracker != null) {
       stopping |= activityTracker.isOverdue(status);
@@ -346,7 +328,6 @@ final class SimulatedWorker extends SimulatedProcess {
           .ifPresent(
               activity -> unrecordedActivities.add(new ActivityRecorded(streamId, activity)));
     }
-    lastStatus = status;
     output.accept(status);
   }
 }

@@ -26,7 +26,7 @@ class WorkloadMetricsTest {
     metrics.addStatus(
         new WorkerStatus(
             0, phase, null, okCount, 0, 0, okCount, 0, 0, histogram, histogram, null, false, true,
-            okCount, nowMillis, 0, true, 1, List.of(), 0L),
+            okCount, nowMillis, 0, true, 1, 0L),
         nowMillis);
   }
 

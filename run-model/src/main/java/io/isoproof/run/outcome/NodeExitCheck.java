@@ -4,6 +4,7 @@ import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ExemptNodes;
 import io.isoproof.run.log.NodeChanged;
+import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.HealthCheck.Status;
@@ -16,6 +17,10 @@ final class NodeExitCheck {
 
   /** A single start can fail for a transient reason, such as a port that is still in use. */
   private static final int MIN_FAILED_START_COUNT = 3;
+
+  private static final String DECLARATION_HINT =
+      ". If a correct node exits like this, declare it with normal-exit-codes or"
+          + " normal-exit-pattern of the plugin external, or with isNormalExit in a Java plugin";
 
   private NodeExitCheck() {}
 
@@ -43,7 +48,7 @@ final class NodeExitCheck {
       }
     }
     for (String node : log.listUnrecoveredNodes()) {
-      if (!exemptNodes.isExempt(node) && !isJudgedBySweep(log, node)) {
+      if (!exemptNodes.isExempt(node) && !hasSweepResult(log, node)) {
         evidence.addNodeText(
             Status.NOT_CHECKED, node, " was not found ready between its fault and the final stop");
       }
@@ -58,11 +63,19 @@ final class NodeExitCheck {
             Status.FAILED, change.node(), " never became ready again: it " + change.reason());
       }
     }
-    return evidence.decideCheck(
-        NAME, "no ready node exited on its own, and none failed in a requested stop");
+    HealthCheck check =
+        evidence.decideCheck(
+            NAME, "no node exited without a request, and none failed in a requested stop");
+    boolean hasUndeclaredExit =
+        timeline.listFailures().stream()
+            .anyMatch(
+                change -> change.state() == NodeState.EXITED && includedNodes.test(change.node()));
+    return hasUndeclaredExit
+        ? new HealthCheck(NAME, check.status(), check.detail() + DECLARATION_HINT)
+        : check;
   }
 
-  private static boolean isJudgedBySweep(RunLog log, String node) {
+  private static boolean hasSweepResult(RunLog log, String node) {
     return log.listSweeps().stream()
         .flatMap(sweep -> sweep.nodes().stream())
         .anyMatch(

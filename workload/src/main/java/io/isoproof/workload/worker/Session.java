@@ -252,9 +252,6 @@ final class Session {
             lastContactedNode.name(),
             error,
             transactionId == null ? null : context.redactor.redactSecrets(transactionId));
-    if (outcome == Outcome.OK && invocation.sweepKind == SweepKind.NONE) {
-      context.recordCommit(call.transaction(), completion.timing().latencyMicros());
-    }
     call.recorder().accept(invocation, completion);
     if (outcome == Outcome.INDETERMINATE) {
       // The transaction may still commit, so later ones do not follow it in process order.

@@ -45,7 +45,7 @@ public final class WorkerProcess implements AutoCloseable {
   private final int majoritySize;
   private @Nullable ActivityTracker activityTracker;
   private @Nullable Long driverLoadMillis;
-  private @Nullable WorkerStatus lastStatus;
+  private boolean hasReportedStatus;
 
   /** Starts the process's threads. It is idle until the first request. */
   public WorkerProcess(
@@ -67,13 +67,7 @@ public final class WorkerProcess implements AutoCloseable {
             countSampledRecorders(configuration),
             listener -> writerFactory.apply(clock, listener),
             termination::completeExceptionally);
-    context =
-        new WorkerContext(
-            configuration,
-            plugin,
-            clock,
-            log,
-            () -> Thread.startVirtualThread(this::reportCommits));
+    context = new WorkerContext(configuration, plugin, clock, log);
     Thread.ofPlatform().name("driver").daemon().start(this::loadDriver);
     timer.schedulePeriodically(log::flushOperations, log::getFlushIntervalNanos);
     timer.schedulePeriodically(log::flushClockSamples, FlushPolicy.CLOCK_SAMPLE_INTERVAL);
@@ -133,7 +127,7 @@ public final class WorkerProcess implements AutoCloseable {
 
   private synchronized void finishDriverLoad(long durationMillis) {
     driverLoadMillis = durationMillis;
-    if (lastStatus != null) {
+    if (hasReportedStatus) {
       reportStatus(); // The coordinator delays the Start request until this status.
     }
   }
@@ -226,13 +220,6 @@ public final class WorkerProcess implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
-  /** Repeats the last status, because a new one would shorten the interval that detects a stall. */
-  private synchronized void reportCommits() {
-    if (lastStatus != null && tasks.getPhase() == WorkerStatus.Phase.RUNNING) {
-      statusListener.accept(lastStatus.repeatWithCommits(context.commitTimes.takeCommits()));
-    }
-  }
-
   private synchronized void reportStatus() {
     WorkerMetrics metrics = context.metrics;
     long clockMillis = readClockMillis();
@@ -259,9 +246,8 @@ public final class WorkerProcess implements AutoCloseable {
             activityTracker == null ? 0 : activityTracker.computeWorkloadMillis(clockMillis),
             hasReceivedRequest,
             context.log.getRecordedBatchCount(),
-            context.commitTimes.takeCommits(),
             driverLoadMillis);
-    lastStatus = status;
+    hasReportedStatus = true;
     if (activityTracker != null) {
       activityTracker
           .addStatus(status, metrics.getReadOkCount())

@@ -19,7 +19,6 @@ import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.KeySelection;
-import io.isoproof.workload.NodeCommits;
 import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.ReadResult.Status;
@@ -39,7 +38,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -64,8 +62,6 @@ class WorkerProcessTest {
 
   private final FakePlugin plugin = new FakePlugin();
   private final FakeStreamWriter writer = new FakeStreamWriter();
-  private final List<NodeCommits> nodeCommits = new CopyOnWriteArrayList<>();
-  private final List<WorkerStatus> statuses = new CopyOnWriteArrayList<>();
   private WorkerRequest.Start startRequest = new WorkerRequest.Start(0);
   private volatile WorkerStatus lastStatus;
   private volatile TaskResult lastResult;
@@ -127,38 +123,6 @@ class WorkerProcessTest {
   }
 
   @Test
-  void statusHasNoCommitsOfANodeThatTheClientDidNotSet() throws Exception {
-    plugin.interceptor =
-        transaction -> {
-          if (transaction.getNode().index() == 0) {
-            transaction.setNode(NODES.getFirst());
-          }
-        };
-    startWorkload(2, 200);
-    waitUntil(() -> !nodeCommits.isEmpty());
-    exitProcess();
-
-    assertThat(writer.getCompletions()).anyMatch(completion -> "n2".equals(completion.node()));
-    assertThat(nodeCommits).extracting(NodeCommits::node).containsOnly("n1");
-  }
-
-  @Test
-  void statusHasTheCommitTimesOfEachNodeOnTheMonotonicClock() throws Exception {
-    plugin.interceptor = transaction -> transaction.setNode(transaction.getNode());
-    long startMillis = System.nanoTime() / 1_000_000;
-    startWorkload(2, 200);
-    waitUntil(() -> nodeCommits.stream().map(NodeCommits::node).distinct().count() == NODES.size());
-
-    assertThat(nodeCommits)
-        .allSatisfy(
-            commits ->
-                assertThat(commits.lastEndMillis())
-                    .isBetween(
-                        Math.max(startMillis, commits.lastStartMillis()),
-                        System.nanoTime() / 1_000_000));
-  }
-
-  @Test
   void statusHasTheDriversLoadTimeOnceItIsLoaded() throws Exception {
     CompletableFuture<Boolean> release = hangOneCall("loadDriver");
     startWorkload(2, 1);
@@ -168,21 +132,6 @@ class WorkerProcessTest {
     release.complete(true);
 
     waitUntil(() -> lastStatus.driverLoadMillis() != null);
-  }
-
-  @Test
-  void firstCommitOfANodeRepeatsTheLastStatus() throws Exception {
-    startWorkload(2, 1);
-    waitUntil(() -> lastStatus != null);
-
-    plugin.interceptor = transaction -> transaction.setNode(NODES.getFirst());
-
-    waitUntil(() -> statuses.stream().anyMatch(status -> !status.nodeCommits().isEmpty()));
-    waitUntil(
-        () -> {
-          List<Long> times = statuses.stream().map(WorkerStatus::clockMillis).toList();
-          return Set.copyOf(times).size() < times.size();
-        });
   }
 
   @Test
@@ -561,9 +510,7 @@ class WorkerProcessTest {
             },
             status -> {
               lastResult = status.lastResult();
-              statuses.add(status);
               lastStatus = status;
-              nodeCommits.addAll(status.nodeCommits());
             });
     process.submitRequest(startRequest);
     waitUntil(() -> plugin.transactionCount.get() >= transactionCount);
