@@ -12,9 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
-import java.util.stream.Stream;
 
 /** Runs transactions through a client program, and nodes through configured shell commands. */
 public final class ExternalPlugin implements DatabasePlugin {
@@ -27,11 +24,12 @@ public final class ExternalPlugin implements DatabasePlugin {
   static final String STOP_COMMAND = "stop-command";
   static final String PID_COMMAND = "pid-command";
   static final String WIPE_COMMAND = "wipe-command";
+  static final String SUPERVISOR = "supervisor";
+  static final String STOP_SIGNAL = "stop-signal";
+  static final String RUN_AS = "run-as";
   static final String LOG_FILES = "log-files";
   static final String UNREADABLE_NODES = "unreadable-nodes";
   private static final String NON_VOTING_NODES = "non-voting-nodes";
-  private static final String NORMAL_EXIT_CODES = "normal-exit-codes";
-  private static final String CRASH_LOG_PATTERN = "crash-log-pattern";
   private static final String STOP_TIMEOUT = "stop-timeout-ms";
 
   /** Leaves ports for replication and administration after each node's client port. */
@@ -52,11 +50,13 @@ public final class ExternalPlugin implements DatabasePlugin {
             "8"),
         PluginOption.ofText(SETTINGS, "Any text for the client program", ""),
         PluginOption.ofText(
-            NORMAL_EXIT_CODES,
+            ExitRules.NORMAL_EXIT_CODES,
             "The codes with which a correct node exits on its own, separated by commas",
             ""),
         PluginOption.ofText(
-            CRASH_LOG_PATTERN, "Matches the log lines of a crash that the server survives", null),
+            ExitRules.NORMAL_EXIT_PATTERN, "Matches the last output of a correct node that exits on its own", null),
+        PluginOption.ofText(
+            ExitRules.CRASH_LOG_PATTERN, "Matches the log lines of a crash that the server survives", null),
         PluginOption.ofText(STOP_TIMEOUT, "How long a node may take to stop", null),
         PluginOption.ofText(
             UNREADABLE_NODES, "The nodes that serve no current data, or non-primaries", null),
@@ -67,8 +67,11 @@ public final class ExternalPlugin implements DatabasePlugin {
             START_COMMAND,
             "Runs a node in the foreground, or with pid-command starts it as a service",
             null),
-        PluginOption.ofLocal(PID_COMMAND, "Prints the process ID of a service", null),
-        PluginOption.ofLocal(STOP_COMMAND, "Stops a service", null),
+        PluginOption.ofLocal(PID_COMMAND, "Prints the ID of a service's main process", null),
+        PluginOption.ofLocal(STOP_COMMAND, "Stops a service, instead of stop-signal", null),
+        PluginOption.ofLocal(STOP_SIGNAL, "The signal for a clean stop", "TERM"),
+        PluginOption.ofLocal(SUPERVISOR, "Whether the main process manages the server", "false"),
+        PluginOption.ofLocal(RUN_AS, "The user that runs a node's commands", null),
         PluginOption.ofLocal(WIPE_COMMAND, "Deletes a node's data before it is initialized", null),
         PluginOption.ofLocal(LOG_FILES, "A node's log files, separated by commas", ""));
   }
@@ -76,40 +79,17 @@ public final class ExternalPlugin implements DatabasePlugin {
   @Override
   public Set<String> getLauncherOptionNames() {
     return Set.of(
-        INITIALIZE_COMMAND, START_COMMAND, PID_COMMAND, STOP_COMMAND, WIPE_COMMAND, LOG_FILES);
+        INITIALIZE_COMMAND, START_COMMAND, PID_COMMAND, STOP_COMMAND, STOP_SIGNAL, SUPERVISOR, RUN_AS, WIPE_COMMAND, LOG_FILES);
   }
 
   @Override
   public boolean isNormalExit(Map<String, String> options, int exitCode, String description) {
-    return parseNormalExitCodes(options).contains(exitCode);
-  }
-
-  private static List<Integer> parseNormalExitCodes(Map<String, String> options) {
-    String text = options.getOrDefault(NORMAL_EXIT_CODES, "");
-    try {
-      return Stream.of(text.split("[,\\s]+", -1))
-          .filter(code -> !code.isEmpty())
-          .map(Integer::valueOf)
-          .toList();
-    } catch (NumberFormatException e) {
-      throw new IllegalArgumentException(
-          "option '%s' must be integers separated by commas, not '%s'"
-              .formatted(NORMAL_EXIT_CODES, text),
-          e);
-    }
+    return ExitRules.isNormalExit(options, exitCode, description);
   }
 
   @Override
   public List<String> getCrashLogPatterns(Map<String, String> options) {
-    String pattern = options.getOrDefault(CRASH_LOG_PATTERN, "").strip();
-    try {
-      return pattern.isEmpty() ? List.of() : List.of(Pattern.compile(pattern).pattern());
-    } catch (PatternSyntaxException e) {
-      throw new IllegalArgumentException(
-          "option '%s' must be a regular expression, not '%s': %s"
-              .formatted(CRASH_LOG_PATTERN, pattern, e.getDescription()),
-          e);
-    }
+    return ExitRules.listCrashLogPatterns(options);
   }
 
   @Override
@@ -134,9 +114,8 @@ public final class ExternalPlugin implements DatabasePlugin {
   @Override
   public Database openDatabase(Cluster cluster) {
     CommandLauncher.validateOptions(cluster);
+    ExitRules.validateOptions(cluster.options());
     // Each of these throws for an invalid option.
-    parseNormalExitCodes(cluster.options());
-    getCrashLogPatterns(cluster.options());
     getStopTimeout(cluster.options());
     getVoterGroups(cluster);
     return new ExternalDatabase(cluster);

@@ -226,16 +226,6 @@ class ExternalPluginTest {
     assertThat(read.getCorruption()).isNotNull();
   }
 
-  @Test
-  void exitIsNormalOnlyWithAListedCode() {
-    var plugin = new ExternalPlugin();
-    Map<String, String> options = Map.of("normal-exit-codes", "3, 75");
-
-    assertThat(plugin.isNormalExit(options, 75, "")).isTrue();
-    assertThat(plugin.isNormalExit(options, 7, "")).isFalse();
-    assertThat(plugin.isNormalExit(Map.of(), 0, "")).isFalse();
-  }
-
   @ParameterizedTest
   @CsvSource({"'', ''", "n2, n2", "'N1, n2', n1 n2", "non-primaries, n1"})
   void findsTheUnreadableNodesOfTheOption(String value, String expectedNames) throws Exception {
@@ -254,8 +244,7 @@ class ExternalPluginTest {
     assertThat(plugin.getVoterGroups(new Cluster("run1", NODES, options)))
         .containsExactly(List.of(NODES.getLast()));
     assertThat(plugin.getStopTimeout(options)).hasSeconds(90);
-    assertThat(plugin.getCrashLogPatterns(options)).containsExactly("a|b");
-    assertThat(plugin.getCrashLogPatterns(Map.of())).isEmpty();
+    assertThat(plugin.getCrashLogPatterns(options)).endsWith("a|b").containsAll(plugin.getCrashLogPatterns(Map.of()));
   }
 
   @ParameterizedTest
@@ -263,7 +252,18 @@ class ExternalPluginTest {
     "unreadable-nodes, n3",
     "non-voting-nodes, n0",
     "stop-timeout-ms, 1s",
-    "crash-log-pattern, ("
+    "crash-log-pattern, (",
+    "crash-log-pattern, a|",
+    "normal-exit-pattern, (",
+    "normal-exit-pattern, .*",
+    "normal-exit-codes, 1 139",
+    "normal-exit-codes, -11",
+    "normal-exit-codes, 256",
+    "stop-signal, SEGV",
+    "stop-signal, 15",
+    "supervisor, patroni",
+    "run-as, nobody:nogroup",
+    "run-as, --help"
   })
   void refusesAnInvalidOption(String name, String value) {
     assertThatThrownBy(() -> openDatabase(Map.of(name, value)))
@@ -340,7 +340,8 @@ class ExternalPluginTest {
   @CsvSource({
     "client-command, ' '",
     "workers-per-program, 0",
-    "pid-command, true",
+    "pid-command, ' '",
+    "start-command, ' '",
     "stop-command, true"
   })
   void rejectsAnInvalidOption(String name, String value) {
