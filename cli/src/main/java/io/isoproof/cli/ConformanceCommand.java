@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -78,6 +79,8 @@ final class ConformanceCommand implements Callable<Integer> {
   /** The directory has mount points inside the namespace, so only this process can delete it. */
   private int runInTemporaryDirectory(TestFile test) throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("isoproof-conformance-");
+    // A node may run as another user, who must be able to reach the node's directory.
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
     List<String> prefix = createNamespacePrefix(test);
     int exitCode =
         prefix.isEmpty() ? runChecks(test, directory) : repeatInNamespace(prefix, directory);

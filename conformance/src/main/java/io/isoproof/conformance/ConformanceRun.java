@@ -6,6 +6,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.conformance.checks.ConformanceResult;
 import io.isoproof.conformance.checks.ConformanceSuite;
 import io.isoproof.conformance.checks.PluginCalls;
@@ -58,17 +59,27 @@ public final class ConformanceRun {
   /** Runs the checks. Nodes that it starts keep their data and logs in {@code directory}. */
   public void runChecks(Path directory, Consumer<ConformanceResult> listener)
       throws InterruptedException {
+    Consumer<ConformanceResult> redactingListener =
+        result ->
+            listener.accept(
+                new ConformanceResult(
+                    result.checkName(), result.status(), redactor.redactSecrets(result.detail())));
     try {
       if (test.configuration().database().managesNodes()) {
-        try (ManagedNodes nodes = new ManagedNodes(test, directory)) {
-          runSuite(
-              nodes.startCluster(plugin, runId, options), PrivateNamespace.isEntered(), listener);
+        try (ManagedNodes nodes = new ManagedNodes(test, plugin, directory)) {
+          Cluster cluster = nodes.startCluster(runId, options);
+          boolean isInPrivateNamespace = PrivateNamespace.isEntered();
+          new SupervisedSuite(nodes)
+              .runChecks(
+                  suiteListener -> runSuite(cluster, isInPrivateNamespace, suiteListener),
+                  redactingListener);
         }
       } else {
-        runSuite(new Cluster(runId, listAttachedNodes(), options), false, listener);
+        runSuite(new Cluster(runId, listAttachedNodes(), options), false, redactingListener);
       }
     } catch (IllegalArgumentException | IOException e) {
-      throw new ConfigurationException(redactor.redactSecrets("database: " + e.getMessage()), e);
+      throw new ConfigurationException(
+          redactor.redactSecrets("database: " + ErrorMessages.describeError(e)), e);
     }
   }
 
@@ -93,12 +104,7 @@ public final class ConformanceRun {
     Duration timeout = Duration.ofMillis(test.configuration().workload().options().timeoutMillis());
     PluginCalls calls =
         new PluginCalls(timeout, timeouts.settle(), timeout.multipliedBy(RETRY_TIMEOUT_FACTOR));
-    Consumer<ConformanceResult> redactingListener =
-        result ->
-            listener.accept(
-                new ConformanceResult(
-                    result.checkName(), result.status(), redactor.redactSecrets(result.detail())));
-    new ConformanceSuite(plugin, cluster, calls, interceptsNodeAddresses, redactingListener)
+    new ConformanceSuite(plugin, cluster, calls, interceptsNodeAddresses, listener)
         .runChecks(timeouts.startup());
   }
 }

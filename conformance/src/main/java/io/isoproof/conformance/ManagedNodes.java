@@ -1,10 +1,16 @@
 package io.isoproof.conformance;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.isoproof.agent.LocalAgent;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.ProcessEvent;
+import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
@@ -25,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -38,10 +45,13 @@ final class ManagedNodes implements ConnectionHandler, AutoCloseable {
   private final Transport transport = new Transport(1, null);
   private final BlockingQueue<Connection> registrations = new LinkedBlockingQueue<>();
   private final TestFile test;
+  private final DatabasePlugin plugin;
   private final LocalAgent agent;
+  private @Nullable Connection agentConnection;
 
-  ManagedNodes(TestFile test, Path directory) throws IOException {
+  ManagedNodes(TestFile test, DatabasePlugin plugin, Path directory) throws IOException {
     this.test = test;
+    this.plugin = plugin;
     Listener listener =
         transport.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -66,26 +76,68 @@ final class ManagedNodes implements ConnectionHandler, AutoCloseable {
   }
 
   /** Starts the nodes, without waiting for their readiness. */
-  Cluster startCluster(DatabasePlugin plugin, String runId, Map<String, String> options)
+  Cluster startCluster(String runId, Map<String, String> options)
       throws IOException, InterruptedException {
     Duration timeout = test.configuration().timeouts().startup();
-    Connection connection = registrations.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
-    if (connection == null) {
+    agentConnection = registrations.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    if (agentConnection == null) {
       throw new IOException("the agent did not connect within " + timeout.toSeconds() + " s");
     }
-    AgentDescription description = connection.call(new AgentRequest.Describe(), timeout);
+    AgentDescription description = callAgent(new AgentRequest.Describe());
     List<Node> nodes = new ArrayList<>();
     for (String name : test.configuration().listProcessNames(TargetRole.DATABASE)) {
       nodes.add(description.createNode(nodes.size(), name, plugin.getPortCount()));
     }
     Cluster cluster = new Cluster(runId, nodes, options);
-    connection.call(
-        new AgentRequest.OpenRun(new RunAssignment(plugin.getName(), cluster, List.of(), false), 1),
-        timeout);
+    callAgent(
+        new AgentRequest.OpenRun(
+            new RunAssignment(plugin.getName(), cluster, List.of(), false), 1));
     for (Node node : nodes) {
-      connection.call(new AgentRequest.StartNode(node.name()), timeout);
+      callAgent(new AgentRequest.StartNode(node.name()));
     }
     return cluster;
+  }
+
+  /** Has the agent verify each ready node's main process, as it does in a run. */
+  void markNodesReady() throws IOException {
+    for (ProcessStatus node : listNodeStatuses()) {
+      if (node.state() == ProcessStatus.State.RUNNING) {
+        callAgent(new AgentRequest.MarkReady(node.name(), node.pid()));
+      }
+    }
+  }
+
+  /**
+   * Describes a node's exit, with its code and last output. If the plugin declares an exit normal,
+   * starts the node again instead.
+   */
+  Optional<String> pollAbnormalExit() throws IOException {
+    for (ProcessStatus node : listNodeStatuses()) {
+      for (ProcessEvent event : node.events()) {
+        if (event.kind().isUnrequestedExit()
+            && !plugin.isNormalExit(
+                test.configuration().database().resolveOptions(0),
+                requireNonNullElse(event.exitCode(), -1),
+                event.output())) {
+          return Optional.of(node.name() + " " + event.description());
+        }
+        callAgent(new AgentRequest.AcknowledgeEvent(node.name(), event.id()));
+      }
+      if (node.state() == ProcessStatus.State.EXITED) {
+        callAgent(new AgentRequest.StartNode(node.name()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<ProcessStatus> listNodeStatuses() throws IOException {
+    return callAgent(new AgentRequest.GetStatus()).processes().stream()
+        .filter(process -> process.role() == Role.NODE)
+        .toList();
+  }
+
+  private <T> T callAgent(AgentRequest<T> request) throws IOException {
+    return requireNonNull(agentConnection).call(request, test.configuration().timeouts().startup());
   }
 
   @Override

@@ -24,13 +24,16 @@ public record ConformanceSuite(
     PluginCalls calls,
     boolean interceptsNodeAddresses,
     Consumer<ConformanceResult> listener) {
+  /** The name of the first check, which passes only once every node has been ready. */
+  public static final String SET_UP = "set-up";
+
   /** Skips the checks whose results would be meaningless after an earlier failure. */
   public void runChecks(Duration startupTimeout) {
     try (Database database = plugin.openDatabase(cluster)) {
       PluginCalls startupCalls =
           new PluginCalls(calls.transactionTimeout(), calls.settleDelay(), startupTimeout);
       if (!runCheck(
-          "set-up",
+          SET_UP,
           new LifecycleChecks(plugin, cluster, database, startupCalls, startupTimeout)
               ::checkSetUp)) {
         return;

@@ -70,11 +70,17 @@ public record PluginCalls(
   private static <T> T callWithTimeout(Duration timeout, Callable<T> call) throws Exception {
     FutureTask<T> task = new FutureTask<>(call);
     Thread thread = Thread.startVirtualThread(task);
-    if (!thread.join(timeout)) {
-      thread.interrupt();
-      if (!thread.join(INTERRUPT_TIMEOUT)) {
-        throw new BlockedCallException(timeout);
+    try {
+      if (!thread.join(timeout)) {
+        thread.interrupt();
+        if (!thread.join(INTERRUPT_TIMEOUT)) {
+          throw new BlockedCallException(timeout);
+        }
       }
+    } catch (InterruptedException e) {
+      thread.interrupt();
+      Thread.currentThread().interrupt(); // Ends the caller's retries.
+      throw e;
     }
     try {
       return task.get();

@@ -19,7 +19,8 @@ record CommandLauncher(Cluster cluster) implements NodeLauncher {
       List.of("TERM", "INT", "QUIT", "HUP", "USR1", "USR2", "KILL");
   private static final List<String> SHELL = List.of("sh", "-c");
 
-  /** Unlike dash, bash replaces itself with a script's last command, which is then the main process.
+  /**
+   * Unlike dash, bash replaces itself with a script's last command, which is then the main process.
    * With {@code --posix}, it would not report a child that dies of a signal such as SIGSEGV.
    */
   private static final List<String> START_SHELL = List.of("bash", "--norc", "-c");
@@ -31,9 +32,14 @@ record CommandLauncher(Cluster cluster) implements NodeLauncher {
       throw new IllegalArgumentException(
           "option 'stop-command' needs 'pid-command'. If 'start-command' returns, set 'pid-command'. If it runs in the foreground, replace 'stop-command' with 'stop-signal'");
     }
-    for (String name : List.of(ExternalPlugin.START_COMMAND, ExternalPlugin.PID_COMMAND, ExternalPlugin.STOP_COMMAND)) {
+    for (String name :
+        List.of(
+            ExternalPlugin.START_COMMAND,
+            ExternalPlugin.PID_COMMAND,
+            ExternalPlugin.STOP_COMMAND)) {
       if (options.containsKey(name) && cluster.getOption(name).isBlank()) {
-        throw new IllegalArgumentException("option '%s' is empty. Set a command, or remove the option".formatted(name));
+        throw new IllegalArgumentException(
+            "option '%s' is empty. Set a command, or remove the option".formatted(name));
       }
     }
     CommandLauncher launcher = new CommandLauncher(cluster);
@@ -89,7 +95,9 @@ record CommandLauncher(Cluster cluster) implements NodeLauncher {
     if (cluster.options().containsKey(ExternalPlugin.PID_COMMAND)) {
       return new NodeCommand.Service(
           startCommand,
-          cluster.options().containsKey(ExternalPlugin.STOP_COMMAND) ? createCommand(SHELL, ExternalPlugin.STOP_COMMAND, node) : List.of(),
+          cluster.options().containsKey(ExternalPlugin.STOP_COMMAND)
+              ? createCommand(SHELL, ExternalPlugin.STOP_COMMAND, node)
+              : List.of(),
           createCommand(SHELL, ExternalPlugin.PID_COMMAND, node),
           List.of());
     }
@@ -113,15 +121,19 @@ record CommandLauncher(Cluster cluster) implements NodeLauncher {
 
   /** Values that came over the network are environment variables, and never part of the script. */
   private List<String> createCommand(List<String> shell, String optionName, Node node) {
-    List<String> command = new ArrayList<>(List.of(
-        "env",
-        "ISOPROOF_RUN_ID=" + cluster.runId(),
-        "ISOPROOF_NODE=" + node.name(),
-        "ISOPROOF_INDEX=" + node.index(),
-        "ISOPROOF_HOST=" + node.host(),
-        "ISOPROOF_PORT=" + node.port(),
-        "ISOPROOF_ADDRESSES="
-            + cluster.nodes().stream().map(Node::formatAddress).collect(Collectors.joining(","))));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "env",
+                "ISOPROOF_RUN_ID=" + cluster.runId(),
+                "ISOPROOF_NODE=" + node.name(),
+                "ISOPROOF_INDEX=" + node.index(),
+                "ISOPROOF_HOST=" + node.host(),
+                "ISOPROOF_PORT=" + node.port(),
+                "ISOPROOF_ADDRESSES="
+                    + cluster.nodes().stream()
+                        .map(Node::formatAddress)
+                        .collect(Collectors.joining(","))));
     command.addAll(shell);
     // After a trailing blank line, bash would not replace itself.
     command.add(cluster.getOption(optionName).stripTrailing());

@@ -7,7 +7,9 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 
-/** Parses the options that say which exits of a node are normal, and which log lines are crashes. */
+/**
+ * Parses the options that say which exits of a node are normal, and which log lines are crashes.
+ */
 final class ExitRules {
   static final String NORMAL_EXIT_CODES = "normal-exit-codes";
   static final String NORMAL_EXIT_PATTERN = "normal-exit-pattern";
@@ -56,8 +58,10 @@ final class ExitRules {
 
   private static List<Integer> parseNormalExitCodes(Map<String, String> options) {
     String text = options.getOrDefault(NORMAL_EXIT_CODES, "");
-    List<String> words = Stream.of(text.split("[,\\s]+", -1)).filter(word -> !word.isEmpty()).toList();
-    if (!words.stream().allMatch(word -> word.matches("-1|[0-9]{1,3}") && Integer.parseInt(word) <= 255)) {
+    List<String> words =
+        Stream.of(text.split("[,\\s]+", -1)).filter(word -> !word.isEmpty()).toList();
+    if (!words.stream()
+        .allMatch(word -> word.matches("-1|[0-9]{1,3}") && Integer.parseInt(word) <= 255)) {
       throw new IllegalArgumentException(
           "option '%s' must be integers from 0 to 255, separated by commas, not '%s'. The code of a signal is 128 plus its number, and -1 is an unknown code"
               .formatted(NORMAL_EXIT_CODES, text));

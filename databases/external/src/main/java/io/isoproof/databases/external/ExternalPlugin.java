@@ -54,9 +54,13 @@ public final class ExternalPlugin implements DatabasePlugin {
             "The codes with which a correct node exits on its own, separated by commas",
             ""),
         PluginOption.ofText(
-            ExitRules.NORMAL_EXIT_PATTERN, "Matches the last output of a correct node that exits on its own", null),
+            ExitRules.NORMAL_EXIT_PATTERN,
+            "Matches the last output of a correct node that exits on its own",
+            null),
         PluginOption.ofText(
-            ExitRules.CRASH_LOG_PATTERN, "Matches the log lines of a crash that the server survives", null),
+            ExitRules.CRASH_LOG_PATTERN,
+            "Matches the log lines of a crash that the server survives",
+            null),
         PluginOption.ofText(STOP_TIMEOUT, "How long a node may take to stop", null),
         PluginOption.ofText(
             UNREADABLE_NODES, "The nodes that serve no current data, or non-primaries", null),
@@ -79,7 +83,15 @@ public final class ExternalPlugin implements DatabasePlugin {
   @Override
   public Set<String> getLauncherOptionNames() {
     return Set.of(
-        INITIALIZE_COMMAND, START_COMMAND, PID_COMMAND, STOP_COMMAND, STOP_SIGNAL, SUPERVISOR, RUN_AS, WIPE_COMMAND, LOG_FILES);
+        INITIALIZE_COMMAND,
+        START_COMMAND,
+        PID_COMMAND,
+        STOP_COMMAND,
+        STOP_SIGNAL,
+        SUPERVISOR,
+        RUN_AS,
+        WIPE_COMMAND,
+        LOG_FILES);
   }
 
   @Override

@@ -44,7 +44,15 @@ class CommandLauncherTest {
   @Test
   void passesTheDeclarationsToTheAgent() throws Exception {
     Map<String, String> options =
-        Map.of("start-command", "a", "supervisor", "True", "stop-signal", "sigint", "run-as", "www-data");
+        Map.of(
+            "start-command",
+            "a",
+            "supervisor",
+            "True",
+            "stop-signal",
+            "sigint",
+            "run-as",
+            "www-data");
     NodeLauncher launcher = createLauncher(options);
 
     assertThat(launcher.isSupervisor()).isTrue();
@@ -55,7 +63,8 @@ class CommandLauncherTest {
 
   @Test
   void serviceNeedsNoStopCommand() throws Exception {
-    var command = (NodeCommand.Service) prepareStart(Map.of("start-command", "a", "pid-command", "b"));
+    var command =
+        (NodeCommand.Service) prepareStart(Map.of("start-command", "a", "pid-command", "b"));
 
     assertThat(command.stopCommand()).isEmpty();
     assertThat(command.processIdCommand()).endsWith("b");
@@ -66,6 +75,8 @@ class CommandLauncherTest {
   }
 
   private static NodeLauncher createLauncher(Map<String, String> options) {
-    return new ExternalPlugin().createLauncher(new Cluster("run1", List.of(NODE), options)).orElseThrow();
+    return new ExternalPlugin()
+        .createLauncher(new Cluster("run1", List.of(NODE), options))
+        .orElseThrow();
   }
 }

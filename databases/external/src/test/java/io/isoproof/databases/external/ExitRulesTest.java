@@ -27,8 +27,10 @@ class ExitRulesTest {
           1     | no quorum   | 2   | false
           1     | no leader   | 1   | false
           """)
-  void exitIsNormalIfItSatisfiesEachOption(String codes, String pattern, int exitCode, boolean expectedNormal) {
-    Map<String, String> options = Map.of("normal-exit-codes", codes, "normal-exit-pattern", pattern);
+  void exitIsNormalIfItSatisfiesEachOption(
+      String codes, String pattern, int exitCode, boolean expectedNormal) {
+    Map<String, String> options =
+        Map.of("normal-exit-codes", codes, "normal-exit-pattern", pattern);
 
     assertThat(plugin.isNormalExit(options, exitCode, "starting\nno quorum\nexiting\n"))
         .isEqualTo(expectedNormal);

@@ -244,7 +244,9 @@ class ExternalPluginTest {
     assertThat(plugin.getVoterGroups(new Cluster("run1", NODES, options)))
         .containsExactly(List.of(NODES.getLast()));
     assertThat(plugin.getStopTimeout(options)).hasSeconds(90);
-    assertThat(plugin.getCrashLogPatterns(options)).endsWith("a|b").containsAll(plugin.getCrashLogPatterns(Map.of()));
+    assertThat(plugin.getCrashLogPatterns(options))
+        .endsWith("a|b")
+        .containsAll(plugin.getCrashLogPatterns(Map.of()));
   }
 
   @ParameterizedTest
