@@ -36,6 +36,9 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
     run.simulator.addTrace("expected " + expected.evaluateRows() + expected.evaluateHealthChecks());
     if (run.databases.stream().noneMatch(SimulatedDatabase::hasDefectOccurred)
         && run.databases.stream().noneMatch(SimulatedDatabase::hasUnreadableKey)
+        && run.databases.stream()
+            .flatMap(database -> database.unrequestedExits.stream())
+            .allMatch(SimulatedDatabase.Exit::isDeclaredNormal)
         && run.configuration.health().maxOutage() == null) {
       assertThat(kinds)
           .as("a correct database is never blamed")
