@@ -61,16 +61,17 @@ final class RunPhases {
                 .anyMatch(start -> start.phase() == RunPhase.RUNNING);
     if (workloadStarted) {
       workload.startClock(predecessorLog);
+      timer.recordTakeover(
+          predecessorLog,
+          supervisors.sampler().getElapsedMillis(),
+          supervisors.workers().knowsWorkloadTime());
     }
     if (phases.getPhase() == RunPhase.RUNNING) {
       earlyEnd = workload.runWorkload();
     }
     startup.cancelStarts();
     context.loop().shortenTicks(); // About 25 waits precede the verdict.
-    timer.startTimer(
-        predecessorLog.getLastPhase().compareTo(RunPhase.RUNNING) > 0
-            ? supervisors.sampler().getElapsedMillis() - predecessorLog.getWorkloadMillis()
-            : 0);
+    timer.startTimer(supervisors.sampler().getElapsedMillis());
     phases.enterPhase(
         RunPhase.HEALING,
         earlyEnd.orElse(null),

@@ -2,8 +2,12 @@ package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.config.Quantities;
+import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.RunPhase;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -20,12 +24,42 @@ final class VerdictTimer {
     phaseStartMillis = context.getClockMillis();
   }
 
-  /** Starts now. {@code takeoverMillis} have passed since a predecessor ended the workload. */
-  void startTimer(long takeoverMillis) {
-    phaseStartMillis = context.getClockMillis();
+  /**
+   * Records the time from the end of a predecessor's workload until now, if that has ended. Workers
+   * end it on their own after its duration.
+   *
+   * @param elapsedMillis the time since the start of the workload
+   * @param isMeasured whether a worker process reports that time. Otherwise it is the last sample's
+   */
+  void recordTakeover(RunLog predecessorLog, long elapsedMillis, boolean isMeasured) {
+    long takeoverMillis =
+        predecessorLog.getLastPhase().compareTo(RunPhase.RUNNING) > 0
+            ? elapsedMillis
+                + (isMeasured ? 0 : measureMillisSinceLastSample(predecessorLog))
+                - predecessorLog.getWorkloadMillis()
+            : measureOverrunMillis(elapsedMillis);
     if (takeoverMillis > 0) {
       millisByPhase.put("takeover", takeoverMillis);
     }
+  }
+
+  /** Starts the first phase, at the end of the workload or else of the takeover. */
+  void startTimer(long elapsedMillis) {
+    phaseStartMillis =
+        context.getClockMillis()
+            - (millisByPhase.isEmpty() ? measureOverrunMillis(elapsedMillis) : 0);
+  }
+
+  private long measureOverrunMillis(long elapsedMillis) {
+    return Math.max(0, elapsedMillis - context.getConfiguration().duration().toMillis());
+  }
+
+  /** Compares the wall clocks of two coordinators, which is why no decision uses the result. */
+  private long measureMillisSinceLastSample(RunLog predecessorLog) {
+    List<MetricsSample> samples = predecessorLog.getSamples();
+    return samples.isEmpty()
+        ? 0
+        : Math.max(0, context.getWallTimeMillis() - samples.getLast().timeMillis());
   }
 
   /** Attributes the time since the previous phase's end to {@code phaseName}. */

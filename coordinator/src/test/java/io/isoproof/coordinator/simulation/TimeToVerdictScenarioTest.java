@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -27,6 +29,7 @@ class TimeToVerdictScenarioTest {
   private static final int FINAL_CHECK_MILLIS = 1_000;
   private static final int LOG_READ_MILLIS = 2_000;
 
+  private static final long MEASUREMENT_TOLERANCE_MILLIS = 1_000;
   private static final int TARGET_MILLIS = 15_000;
   private static final int FAILURE_TARGET_MILLIS = 30_000;
 
@@ -57,6 +60,27 @@ class TimeToVerdictScenarioTest {
                   List.of(names.split(" ")), kind, 1_000 * second, FAILURE_TARGET_MILLIS));
     }
     System.out.println("longest time to the verdict without " + names + ": " + maxMillis + " ms");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HEALING", "SWEEPING", "SEALING", "CHECKING"})
+  void reportedTimeIncludesTheWaitForATakeover(RunPhase phase) {
+    try (SimulatedFleet fleet = createFleet(0)) {
+      SimulatedRun run = startRun(fleet, DatabaseDefect.NONE);
+      run.scheduleInPhase(
+          phase,
+          0,
+          () ->
+              new FailureInjector(run)
+                  .injectMachineFailure(
+                      fleet.getMachine("coordinator-1"),
+                      FailureKind.CRASH,
+                      FailureInjector.PERMANENT));
+
+      verifyVerdictTime(run, FAILURE_TARGET_MILLIS);
+
+      assertThat(run.millisByVerdictPhase).containsKey("takeover");
+    }
   }
 
   @Test
@@ -122,24 +146,32 @@ class TimeToVerdictScenarioTest {
   private static long verifyVerdictTime(
       List<String> machineNames, FailureKind kind, int offsetMillis, int targetMillis) {
     try (SimulatedFleet fleet = createFleet(offsetMillis)) {
-      Simulator simulator = fleet.simulator;
       SimulatedRun run = startRun(fleet, DatabaseDefect.NONE);
       FailureInjector injector = new FailureInjector(run);
       machineNames.forEach(
           name ->
               injector.scheduleMachineFailure(
                   WORKLOAD_MILLIS + offsetMillis, name, kind, FailureInjector.PERMANENT));
-      // A coordinator writes these times when it has the results.
-      while (run.millisByVerdictPhase.isEmpty()) {
-        assertThat(run.isActive()).as(simulator::formatTrace).isTrue();
-        simulator.sleepMillis(100);
-      }
-      long verdictMillis =
-          simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING) - WORKLOAD_MILLIS;
-      assertThat(run.decidedKinds).as(simulator::formatTrace).containsOnly(RunOutcome.Kind.VALID);
-      assertThat(verdictMillis).as(simulator::formatTrace).isLessThan(targetMillis);
-      return verdictMillis;
+      return verifyVerdictTime(run, targetMillis);
     }
+  }
+
+  /** Also compares the reported time with the true one. */
+  private static long verifyVerdictTime(SimulatedRun run, int targetMillis) {
+    Simulator simulator = run.simulator;
+    // A coordinator writes these times when it has the results.
+    while (run.millisByVerdictPhase.isEmpty()) {
+      assertThat(run.isActive()).as(simulator::formatTrace).isTrue();
+      simulator.sleepMillis(100);
+    }
+    long verdictMillis =
+        simulator.getNowMillis() - run.getStartMillis(RunPhase.RUNNING) - WORKLOAD_MILLIS;
+    assertThat(run.decidedKinds).as(simulator::formatTrace).containsOnly(RunOutcome.Kind.VALID);
+    assertThat(verdictMillis).as(simulator::formatTrace).isLessThan(targetMillis);
+    assertThat(run.millisByVerdictPhase.values().stream().mapToLong(Long::longValue).sum())
+        .as(() -> run.millisByVerdictPhase + "\n" + simulator.formatTrace())
+        .isCloseTo(verdictMillis, within(MEASUREMENT_TOLERANCE_MILLIS));
+    return verdictMillis;
   }
 
   private static SimulatedFleet createFleet(long seed) {
