@@ -68,7 +68,8 @@ public final class AgentCleanup {
     int previousEntryCount = log.readEntries().size();
     Map<Long, FaultStatus> statuses = new TreeMap<>();
     AgentHost host =
-        new LinuxHost(new Machine(saved.restoreConfiguration(localOptions), false, Map.of()));
+        new LinuxHost(
+            new Machine(saved.restoreConfiguration(localOptions), false, Map.of(), Map.of()));
     AgentService.cleanUpRun(host, saved.run().runId())
         .forEach(status -> statuses.put(status.faultId(), status));
     for (UndoLog.Entry entry : log.readEntries().stream().skip(previousEntryCount).toList()) {

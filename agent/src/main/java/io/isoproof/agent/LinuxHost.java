@@ -75,6 +75,7 @@ record LinuxHost(Machine machine) implements AgentHost {
     AgentConfiguration configuration = machine.configuration();
     assignment.cluster().nodes().forEach(node -> RunDirectory.checkName("node name", node.name()));
     PluginSettings settings = new PluginSettings(configuration, assignment, false);
+    settings.requireKnownOptions(assignment);
     new Retention(configuration).recordStart(assignment.runId());
     new SavedRun(configuration, settings.getPublicAssignment(), settings.usesSecrets(), false)
         .writeFile();

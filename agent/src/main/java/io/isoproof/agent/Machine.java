@@ -2,6 +2,7 @@ package io.isoproof.agent;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.isoproof.agent.config.AgentConfiguration;
+import io.isoproof.agent.config.OptionDigests;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.protocol.AgentDescription;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 public record Machine(
     AgentConfiguration configuration,
     boolean nodeNamespaces,
-    Map<Capability, String> missingCapabilities) {
+    Map<Capability, String> missingCapabilities,
+    Map<String, Map<String, String>> optionDigests) {
   /** The version of Isoproof that this process runs. */
   public static final String VERSION =
       Objects.requireNonNullElse(
@@ -35,7 +37,13 @@ public record Machine(
     } catch (IOException e) {
       missing.put(Capability.CLOCK_OFFSET, String.valueOf(e.getMessage()));
     }
-    return new Machine(configuration, Network.usesNodeNamespaces(configuration), missing);
+    Map<String, Map<String, String>> optionDigests = new TreeMap<>();
+    if (configuration.ownerPid() == null) { // A local run's agent has the test file's options.
+      optionDigests.putAll(configuration.databaseOptions());
+      optionDigests.replaceAll((_, options) -> OptionDigests.computeFleetDigests(options));
+    }
+    return new Machine(
+        configuration, Network.usesNodeNamespaces(configuration), missing, optionDigests);
   }
 
   AgentDescription createDescription(
@@ -62,7 +70,8 @@ public record Machine(
         configuration.directory(),
         activeRun,
         epoch,
-        availability);
+        availability,
+        optionDigests);
   }
 
   /** Measures the space of an agent whose runs are on the file system of {@code directory}. */

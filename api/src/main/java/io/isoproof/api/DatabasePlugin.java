@@ -21,9 +21,17 @@ public interface DatabasePlugin {
 
   /**
    * Returns the names of the local options that only {@link #createLauncher} uses. On a fleet each
-   * agent has its own values, so a test file's are dropped.
+   * agent has its own values, and a test file that sets another is refused.
    */
   default Set<String> getLauncherOptionNames() {
+    return Set.of();
+  }
+
+  /**
+   * Returns the names of the local options that decide how clients connect, such as TLS settings. A
+   * run on a fleet is refused unless the test file and the agents agree on their values.
+   */
+  default Set<String> getUniformOptionNames() {
     return Set.of();
   }
 

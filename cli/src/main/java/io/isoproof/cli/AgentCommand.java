@@ -1,6 +1,8 @@
 package io.isoproof.cli;
 
 import io.isoproof.agent.Agent;
+import io.isoproof.agent.config.AgentConfiguration;
+import io.isoproof.history.codec.CompressionLibrary;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -26,7 +28,11 @@ final class AgentCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try {
-      Agent.runUntilTerminated(options.loadConfiguration());
+      AgentConfiguration configuration = options.loadConfiguration();
+      if (configuration.ownerPid() == null) { // A local run has checked this already.
+        CompressionLibrary.loadLibrary();
+      }
+      Agent.runUntilTerminated(configuration);
     } catch (FileSystemException e) {
       throw FileErrors.createBadInput(Path.of(String.valueOf(e.getFile())), e);
     } catch (IOException e) {

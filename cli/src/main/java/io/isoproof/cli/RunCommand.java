@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.coordinator.host.PluginOptionValidator;
 import io.isoproof.coordinator.launch.RunPreparation;
+import io.isoproof.history.codec.CompressionLibrary;
 import io.isoproof.report.JunitXml;
 import io.isoproof.run.config.ScheduleFormatter;
 import io.isoproof.run.config.TestFile;
@@ -155,10 +156,22 @@ final class RunCommand implements Callable<Integer> {
             System.out.print(ScheduleFormatter.formatSchedule(test.configuration()));
             return 0;
           }
+          if (test.localSettings().fleet() == null) {
+            requireCompressionLibrary();
+          }
           return RunLauncher.launchRun(
               RunPreparation.createRun(test, testFile, directory, standbyNumber),
               test.localSettings().pluginOptions());
         });
+  }
+
+  /** Refuses a run whose recorders and checker would fail only after its workload. */
+  private static void requireCompressionLibrary() {
+    try {
+      CompressionLibrary.loadLibrary();
+    } catch (IOException e) {
+      throw new BadInputException(e);
+    }
   }
 
   private TestFile parseTestFile() throws IOException {

@@ -49,11 +49,26 @@ class MariaDbTest {
           node,
           new NodeCommand.Foreground(List.of("sh", "-c", script, installation + "/bin/mysqld")));
       cluster.setOption("password", "p4ssw0rd");
+      try (Database database = cluster.openDatabase("test")) {
+        IsoproofProcess.waitUntil(
+            "the login is refused for lack of the RSA key",
+            () -> {
+              Exception error = catchException(() -> database.isReady(node));
+              assertThat(error).isNotNull();
+              return error instanceof IllegalArgumentException
+                  && error.getMessage().contains("serverRsaPublicKeyFile=PATH");
+            });
+      }
+      String parameters =
+          "serverRsaPublicKeyFile=" + cluster.createDirectory(node) + "/data/public_key.pem";
+      cluster.setOption("connection-parameters", parameters);
       cluster.awaitReadiness();
 
       try (TestRun run =
           cluster.startRun(
-              "--set=database.options.password={file: password}", "--set=workload.live-keys=8")) {
+              "--set=database.options.password={file: password}",
+              "--set=database.options.connection-parameters=" + parameters,
+              "--set=workload.live-keys=8")) {
         run.stopAfterCoverage();
         run.awaitExit(0);
       }
@@ -193,6 +208,46 @@ class MariaDbTest {
         TestRun run = cluster.startRun()) {
       assertThat(run.awaitExit(254).standardError())
           .contains("[n1, n2] all accept writes", "Set 'consistency-models'");
+    }
+  }
+
+  @Test
+  void writableServersGetWritesOnlyIfAllAreDeclaredPrimaries() throws Exception {
+    try (var cluster = new LoopbackCluster("mariadb", 2, directory)) {
+      cluster.setOption(
+          "server-arguments", "--skip-grant-tables --wsrep-on=OFF --wsrep-provider=none");
+      cluster.startNodes();
+      cluster.awaitReadiness();
+
+      try (Database database = cluster.openDatabase("test")) {
+        assertThatIllegalArgumentException()
+            .isThrownBy(database::setUp)
+            .withMessageContainingAll("set read_only on each replica", "multi-primary: true");
+        assertThat(cluster.executeSql(0, "SHOW TABLES")).isEmpty();
+
+        cluster.executeSql(1, "SET GLOBAL tx_read_only = 1");
+        assertThat(database.findPrimaries()).containsExactly(cluster.getNode(0));
+      }
+
+      cluster.executeSql(1, "SET GLOBAL tx_read_only = 0");
+      cluster.executeSql(1, "CREATE TABLE " + LoopbackCluster.TABLE + " (id INT)");
+      cluster.setOption("multi-primary", "true");
+      try (Database database = cluster.openDatabase("test")) {
+        database.setUp();
+        assertThat(cluster.executeSql(0, "SHOW TABLES")).containsExactly(LoopbackCluster.TABLE);
+      }
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  void serverWithInnoDbReadOnlyIsNoPrimary() throws Exception {
+    try (var cluster = new LoopbackCluster("mariadb", 1, directory)) {
+      cluster.setOption("server-arguments", "--innodb-read-only");
+      cluster.startNodes();
+      cluster.awaitReadiness();
+
+      assertThat(cluster.getDatabase().findPrimaries()).isEmpty();
     }
   }
 

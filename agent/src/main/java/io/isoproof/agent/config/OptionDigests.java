@@ -26,6 +26,14 @@ public final class OptionDigests {
     return digests;
   }
 
+  /** Returns the digest of each value that is not blank, for comparison between machines. */
+  public static Map<String, String> computeFleetDigests(Map<String, String> options) {
+    Map<String, String> values = new TreeMap<>(options);
+    values.replaceAll((_, value) -> value.strip());
+    values.values().removeIf(String::isEmpty);
+    return computeDigests(values, "fleet");
+  }
+
   public static String computeDigest(String value, String salt) {
     PBEKeySpec input =
         new PBEKeySpec(value.toCharArray(), salt.getBytes(UTF_8), ITERATION_COUNT, DIGEST_BITS);

@@ -17,6 +17,7 @@ import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.DiskSpace;
+import io.isoproof.history.codec.CompressionLibrary;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.ConnectionHandler;
 import io.isoproof.transport.Credentials;
@@ -46,6 +47,7 @@ public record Doctor(
     List<Finding> findings = new ArrayList<>();
     findings.add(runCheck("versions", ERROR, Doctor::describeVersions));
     findings.add(runCheck("programs", ERROR, Doctor::checkPrograms));
+    findings.add(runCheck("libraries", ERROR, Doctor::checkLibraries));
     findings.add(
         runCheck(
             "plugins", ERROR, () -> String.join(", ", PluginSettings.checkPlugins(configuration))));
@@ -73,6 +75,11 @@ public record Doctor(
       Commands.requireProgram(name, "util-linux");
     }
     return "bash and util-linux are installed";
+  }
+
+  private static String checkLibraries() throws IOException {
+    CompressionLibrary.loadLibrary();
+    return "native libraries load from " + System.getProperty("java.io.tmpdir");
   }
 
   /** Only root starts nodes under another user or group, whose sockets /proc then hides. */

@@ -1,6 +1,8 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.config.AgentConfiguration;
+import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run's plugin, with each option taken only from the source that its scope allows. Thread-safe.
@@ -28,6 +32,10 @@ public final class PluginSettings {
   private final DatabasePlugin plugin;
 
   private final Map<String, String> localOptions;
+
+  /** Why this agent's local options must not be used for connections, or null if they may. */
+  private final @Nullable String optionViolation;
+
   private volatile RunAssignment publicAssignment;
   private volatile Map<String, String> secrets = Map.of();
   private volatile boolean awaitingSecrets;
@@ -44,6 +52,14 @@ public final class PluginSettings {
         configuration.databaseOptions().getOrDefault(run.pluginName(), Map.of());
 
     localOptions = selectOptions(Scope.LOCAL, configured);
+    optionViolation =
+        run.optionRequirements().isEmpty()
+            ? null
+            : OptionRequirement.findClientViolation(
+                    run.optionRequirements(),
+                    OptionDigests.computeFleetDigests(configured),
+                    "the database-options of agent " + configuration.name())
+                .orElse(null);
     Map<String, String> testOptions = selectOptions(Scope.TEST, run.cluster().options());
     publicAssignment =
         new RunAssignment(
@@ -52,7 +68,8 @@ public final class PluginSettings {
             run.recorderAddresses(),
             run.clockOffsetsEnabled(),
             run.clusterOptions().stream().map(this::selectOverrides).toList(),
-            run.logPatterns());
+            run.logPatterns(),
+            run.optionRequirements());
     this.awaitingSecrets = awaitingSecrets;
     acceptSecretOptions(configured);
     acceptSecrets(run);
@@ -89,6 +106,18 @@ public final class PluginSettings {
             "database-options.%s.%s is not a local option; the local options are %s"
                 .formatted(plugin.getName(), name, allowedNames));
       }
+    }
+  }
+
+  /** Rejects an option of {@code run} that this agent's version of the plugin would ignore. */
+  public void requireKnownOptions(RunAssignment run) throws IOException {
+    Set<String> names = new TreeSet<>(run.cluster().options().keySet());
+    run.clusterOptions().forEach(options -> names.addAll(options.keySet()));
+    plugin.getOptions().forEach(option -> names.remove(option.name()));
+    if (!names.isEmpty()) {
+      throw new IOException(
+          "this agent's plugin %s lacks the options %s. Install the coordinator's version of it"
+              .formatted(plugin.getName(), names));
     }
   }
 
@@ -169,8 +198,11 @@ public final class PluginSettings {
     return options;
   }
 
-  /** Returns the cluster with the options of all scopes. */
+  /** Returns the cluster with the options of all scopes, for connections to it. */
   Cluster createCluster(int clusterIndex) throws IOException {
+    if (optionViolation != null) {
+      throw new IOException(optionViolation);
+    }
     requireSecrets();
     return createClusterWithKnownOptions(clusterIndex);
   }

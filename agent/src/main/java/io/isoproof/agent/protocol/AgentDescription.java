@@ -3,6 +3,7 @@ package io.isoproof.agent.protocol;
 import io.isoproof.api.Node;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param directory the directory that holds one run directory for each run ID
  * @param activeRun the run that the agent serves, without secret options
  * @param epoch the highest epoch accepted for {@code activeRun}
+ * @param optionDigests the digests of its {@code database-options}, by plugin name
  */
 public record AgentDescription(
     String name,
@@ -35,7 +37,8 @@ public record AgentDescription(
     String directory,
     @Nullable RunAssignment activeRun,
     long epoch,
-    Availability availability) {
+    Availability availability,
+    Map<String, Map<String, String>> optionDigests) {
   /** Whether the agent admits a run other than its active one. */
   public enum Availability {
     /** It has no active run, or one that has lacked a coordinator for too long to resume. */
@@ -48,6 +51,46 @@ public record AgentDescription(
 
   private static final int RECORDER_PORT_COUNT = 16;
   private static final int NODES_PER_SUBNET = 250;
+
+  public AgentDescription {
+    optionDigests = Objects.requireNonNullElse(optionDigests, Map.of());
+  }
+
+  /** Describes an agent without {@code database-options}. */
+  public AgentDescription(
+      String name,
+      String version,
+      String host,
+      int firstPort,
+      boolean nodeNamespaces,
+      List<Role> roles,
+      int coreCount,
+      long memoryBytes,
+      long freeDiskBytes,
+      @Nullable Long freeScratchBytes,
+      Map<Capability, String> missingCapabilities,
+      String directory,
+      @Nullable RunAssignment activeRun,
+      long epoch,
+      Availability availability) {
+    this(
+        name,
+        version,
+        host,
+        firstPort,
+        nodeNamespaces,
+        roles,
+        coreCount,
+        memoryBytes,
+        freeDiskBytes,
+        freeScratchBytes,
+        missingCapabilities,
+        directory,
+        activeRun,
+        epoch,
+        availability,
+        Map.of());
+  }
 
   /** Returns how many ports from {@code firstPort} a machine with {@code nodeCount} nodes uses. */
   public static int countPorts(int nodeCount, int portsPerNode) {
@@ -71,7 +114,8 @@ public record AgentDescription(
         directory,
         activeRun,
         epoch,
-        availability);
+        availability,
+        optionDigests);
   }
 
   public boolean hasDiskSpace(long historyBytes, long scratchBytes) {

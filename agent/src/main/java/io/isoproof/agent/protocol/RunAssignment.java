@@ -22,6 +22,7 @@ import java.util.Optional;
  * @param clusterOptions for each cluster under test, the options that override the common ones. The
  *     clusters have equal, consecutive parts of the nodes.
  * @param logPatterns the regular expressions of {@code health.log-patterns}
+ * @param optionRequirements what an agent's local options must satisfy before it connects to a node
  */
 public record RunAssignment(
     String pluginName,
@@ -29,12 +30,14 @@ public record RunAssignment(
     List<String> recorderAddresses,
     boolean clockOffsetsEnabled,
     List<Map<String, String>> clusterOptions,
-    List<String> logPatterns) {
+    List<String> logPatterns,
+    List<OptionRequirement> optionRequirements) {
   private static final int MAX_RUN_ID_LENGTH = 32;
 
   public RunAssignment {
     clusterOptions = Objects.requireNonNullElse(clusterOptions, List.of(Map.of()));
     logPatterns = Objects.requireNonNullElse(logPatterns, List.of());
+    optionRequirements = Objects.requireNonNullElse(optionRequirements, List.of());
   }
 
   /** Creates the assignment of a run with one cluster. */
@@ -43,7 +46,14 @@ public record RunAssignment(
       Cluster cluster,
       List<String> recorderAddresses,
       boolean clockOffsetsEnabled) {
-    this(pluginName, cluster, recorderAddresses, clockOffsetsEnabled, List.of(Map.of()), List.of());
+    this(
+        pluginName,
+        cluster,
+        recorderAddresses,
+        clockOffsetsEnabled,
+        List.of(Map.of()),
+        List.of(),
+        List.of());
   }
 
   /** Returns this assignment with {@code options} in place of the common ones. */
@@ -54,7 +64,8 @@ public record RunAssignment(
         recorderAddresses,
         clockOffsetsEnabled,
         clusterOptions,
-        logPatterns);
+        logPatterns,
+        optionRequirements);
   }
 
   /** Returns one cluster as its plugin sees it: with its own run ID, and node indexes from 0. */
@@ -110,7 +121,8 @@ public record RunAssignment(
         merged.formatAddresses(),
         clockOffsetsEnabled,
         clusterOptions,
-        logPatterns);
+        logPatterns,
+        optionRequirements);
   }
 
   public Optional<Node> findNode(String name) {

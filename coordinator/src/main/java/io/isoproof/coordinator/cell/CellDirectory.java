@@ -87,10 +87,11 @@ final class CellDirectory {
         Map.of(),
         false,
         new LocalSettings.FleetSection(
-            addresses,
-            rootFleet.credentialsDirectory(),
-            cell.agents().size() + cell.missingAgentCount(),
-            agentTimeout.compareTo(JOIN_TIMEOUT) > 0 ? agentTimeout : JOIN_TIMEOUT),
+                addresses,
+                rootFleet.credentialsDirectory(),
+                cell.agents().size() + cell.missingAgentCount(),
+                agentTimeout.compareTo(JOIN_TIMEOUT) > 0 ? agentTimeout : JOIN_TIMEOUT)
+            .withOptionRequirements(rootFleet.optionRequirements()),
         0);
   }
 

@@ -1,7 +1,9 @@
 package io.isoproof.coordinator.host;
 
+import io.isoproof.agent.config.OptionDigests;
 import io.isoproof.agent.os.CpuTimes;
 import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Plugins;
 import io.isoproof.coordinator.fleet.Fleet;
@@ -10,6 +12,7 @@ import io.isoproof.coordinator.phase.Coordinator;
 import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.coordinator.run.DatabaseAccess;
 import io.isoproof.coordinator.status.CoordinatorOutput;
+import io.isoproof.coordinator.status.PrivateSettings;
 import io.isoproof.coordinator.status.StatusClient;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.recorder.ControlClient;
@@ -25,7 +28,9 @@ import io.isoproof.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +158,20 @@ public final class MachineHost implements CoordinatorHost {
   }
 
   @Override
+  public CompletableFuture<Boolean> adoptPrivateSettings(String address, String runId) {
+    if (manifest.configuration().database().belongsToCell()) {
+      return CompletableFuture.completedFuture(true); // The root supplies each cell's settings.
+    }
+    PrivateSettings ownSettings = PrivateSettings.readSettings(manifest.localSettings());
+    return sendStatusRequest(address, new StatusRequest.GetPrivateSettings(runId))
+        .thenApply(
+            activeSettings -> {
+              activeSettings.requireAgreement(ownSettings);
+              return true;
+            });
+  }
+
+  @Override
   public ControlClient openControlClient(RecorderGroup recorders) {
     return ControlClient.open(recorders);
   }
@@ -164,6 +183,18 @@ public final class MachineHost implements CoordinatorHost {
 
   @Override
   public DatabaseAccess openDatabase(RunDescription run) throws IOException {
+    // A cell's coordinator has its agent's local options, and a heal may have other overrides.
+    List<OptionRequirement> requirements = manifest.localSettings().listOptionRequirements();
+    Optional<String> violation =
+        requirements.isEmpty()
+            ? Optional.empty()
+            : OptionRequirement.findClientViolation(
+                requirements,
+                OptionDigests.computeFleetDigests(localOptions),
+                "the local options of the coordinator at " + listenAddress);
+    if (violation.isPresent()) {
+      throw new ConfigurationException(violation.get());
+    }
     return new PluginDatabaseAccess(
         loadPlugin(), run, manifest.localSettings().withPluginOptions(localOptions));
   }

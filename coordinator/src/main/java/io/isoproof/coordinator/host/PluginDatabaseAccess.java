@@ -47,7 +47,7 @@ final class PluginDatabaseAccess implements DatabaseAccess {
     plugin.getOptions().stream()
         .filter(option -> option.scope() == PluginOption.Scope.SECRET)
         .forEach(option -> options.computeIfAbsent(option.name(), settings.pluginOptions()::get));
-    assignment = run.createAssignment(options);
+    assignment = run.createAssignment(options, settings.listOptionRequirements());
     // Local options are added only now, so that they are not part of the assignment.
     options.putAll(settings.pluginOptions());
     redactor = new SecretRedactor(plugin, options);

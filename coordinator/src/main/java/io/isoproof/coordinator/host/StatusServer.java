@@ -4,10 +4,12 @@ import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.coordinator.run.CoordinatorHost;
+import io.isoproof.coordinator.status.PrivateSettings;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.state.RunDescription;
 import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.Connection;
@@ -77,6 +79,10 @@ final class StatusServer implements CoordinatorHost.Server, ConnectionHandler {
       case StatusRequest.DescribeRun _ ->
           Optional.ofNullable(description)
               .orElseThrow(() -> new IOException("The run is not placed yet"));
+      case StatusRequest.GetPrivateSettings(String runId) -> {
+        requireRun(runId);
+        yield readPrivateSettings();
+      }
       case StatusRequest.StopRun _ -> {
         files.requestStop();
         yield status;
@@ -95,6 +101,14 @@ final class StatusServer implements CoordinatorHost.Server, ConnectionHandler {
       }
       default -> fleet.onRequest(connection, request);
     };
+  }
+
+  private PrivateSettings readPrivateSettings() throws IOException {
+    RunManifest manifest = files.readManifest();
+    if (manifest.listOtherCoordinators().isEmpty()) {
+      throw new IOException("Run " + manifest.runId() + " has no standby");
+    }
+    return PrivateSettings.readSettings(manifest.localSettings());
   }
 
   private void stopCell(String runId, boolean byUser) throws IOException {

@@ -69,10 +69,11 @@ public record CellSupervisor(RunFiles files, CoordinatorLaunch launch) {
             Map.of(),
             false,
             new LocalSettings.FleetSection(
-                fleet.coordinators(),
-                launch.credentials(),
-                fleet.agentCount(),
-                fleet.joinTimeout()),
+                    fleet.coordinators(),
+                    launch.credentials(),
+                    fleet.agentCount(),
+                    fleet.joinTimeout())
+                .withOptionRequirements(fleet.optionRequirements()),
             0),
         manifest.listenAddress(),
         manifest.placement(),

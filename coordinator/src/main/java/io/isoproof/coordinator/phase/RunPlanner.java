@@ -4,6 +4,8 @@ import io.isoproof.agent.Machine;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.agent.protocol.OptionRequirement;
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.coordinator.cell.CellFormation;
 import io.isoproof.coordinator.cell.CellPlanner;
@@ -42,11 +44,7 @@ record RunPlanner(
   private static final double MIN_JOINED_FRACTION = 0.9;
 
   RunDescription planRun(int portsPerNode) {
-    for (String name : manifest.localSettings().ignoredOptionNames()) {
-      messageSink.accept(
-          "warning: database.options.%s has no effect on a fleet. Set it in each agent's database-options"
-              .formatted(name));
-    }
+
     List<AgentDescription> agents = awaitAgents();
     rejectOtherRun();
     agents.stream()
@@ -63,6 +61,7 @@ record RunPlanner(
     }
     CellPlanner cellPlanner = new CellPlanner(manifest, agents, portsPerNode);
     int cellCount = cellPlanner.countCells();
+    agents.forEach(agent -> requireLocalOptions(agent, cellCount > 1));
     if (cellCount > 1) {
       return new CellFormation(loop, fleet, messageSink).formCells(cellPlanner, cellCount);
     }
@@ -76,6 +75,29 @@ record RunPlanner(
         manifest.runId(),
         new FaultSupport(agents, placement, messageSink).restrictFaults(manifest.configuration()),
         placement);
+  }
+
+  /** Refuses a run in which the agent would ignore one of the test file's local options. */
+  private void requireLocalOptions(AgentDescription agent, boolean hasCells) {
+    String plugin = manifest.configuration().database().plugin();
+    boolean runsNodes = agent.roles().contains(Role.NODE);
+    // Any agent may get a cell's coordinator, and a node's agent may be asked for its readiness.
+    boolean runsClients = hasCells || agent.roles().contains(Role.WORKER);
+    for (OptionRequirement requirement : manifest.localSettings().listOptionRequirements()) {
+      boolean usesOption =
+          switch (requirement.kind()) {
+            case LAUNCHER -> runsNodes;
+            case CLIENT -> runsClients;
+            case UNIFORM -> runsNodes || runsClients;
+          };
+      Optional<String> violation =
+          requirement.findViolation(
+              agent.optionDigests().getOrDefault(plugin, Map.of()),
+              "database-options.%s of agent %s".formatted(plugin, agent.name()));
+      if (usesOption && violation.isPresent()) {
+        throw new ConfigurationException(violation.get());
+      }
+    }
   }
 
   private int countExpectedAgents() {

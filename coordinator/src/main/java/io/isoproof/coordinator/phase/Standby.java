@@ -6,6 +6,7 @@ import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunDescription;
@@ -153,6 +154,7 @@ final class Standby {
       try {
         if (runId == null) {
           RunDescription run = sendRequest(address, new StatusRequest.DescribeRun());
+          loop.awaitResult(host.adoptPrivateSettings(address, run.runId()), REQUEST_TIMEOUT);
           host.writeManifest(manifest.withRun(run));
           runId = run.runId();
           host.printMessage("standing by for run " + runId);
@@ -165,7 +167,10 @@ final class Standby {
           }
           return Optional.of(status);
         }
-      } catch (ExecutionException _) {
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof ConfigurationException disagreement) {
+          throw disagreement;
+        }
         // An address without an active coordinator is the normal case.
       }
     }

@@ -80,6 +80,14 @@ public interface CoordinatorHost {
   /** Sends {@code request} to the coordinator at {@code address}. */
   <R> CompletableFuture<R> sendStatusRequest(String address, StatusRequest<R> request);
 
+  /**
+   * Prepares this standby to connect to the database as the coordinator at {@code address} does.
+   * The future fails with a ConfigurationException if the standby's test file contradicts that.
+   */
+  default CompletableFuture<Boolean> adoptPrivateSettings(String address, String runId) {
+    return CompletableFuture.completedFuture(true);
+  }
+
   ControlClient openControlClient(RecorderGroup recorders);
 
   /** Returns how many consecutive ports each node of the database needs. */

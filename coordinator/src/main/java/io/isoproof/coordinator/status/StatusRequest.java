@@ -12,6 +12,9 @@ public sealed interface StatusRequest<R> extends Request<R> {
   /** Returns what a standby needs to take over. Fails until the run has been placed. */
   record DescribeRun() implements StatusRequest<RunDescription> {}
 
+  /** Returns the settings of run {@code runId} that its description lacks. For a standby. */
+  record GetPrivateSettings(String runId) implements StatusRequest<PrivateSettings> {}
+
   /** Ends the workload. The run then heals, sweeps, seals and checks. */
   record StopRun() implements StatusRequest<RunStatus> {}
 

@@ -2,6 +2,8 @@ package io.isoproof.run.config;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Parses the {@code database} section, whose options the selected plugin defines. */
 final class DatabaseParser {
@@ -96,6 +99,11 @@ final class DatabaseParser {
       throw section.createError(
           "nodes", "'attach' already lists the nodes. Remove one of the two keys.");
     }
+    if (!addresses.isEmpty() && !listLauncherOptionNames().isEmpty()) {
+      throw options.createError(
+          listLauncherOptionNames().getFirst(),
+          "this option is for nodes that the run starts, and has no effect with 'attach'. Remove it.");
+    }
     int nodeCount =
         addresses.isEmpty() ? section.getInteger("nodes", 1, MAX_NODE_COUNT, 3) : addresses.size();
     int clusterCount =
@@ -149,6 +157,25 @@ final class DatabaseParser {
     return parseLocalOptions().keySet().stream()
         .filter(plugin.getLauncherOptionNames()::contains)
         .toList();
+  }
+
+  /** Returns what the local options require of the other machines of a fleet. */
+  List<OptionRequirement> listOptionRequirements() {
+    Map<String, String> digests = OptionDigests.computeFleetDigests(parseLocalOptions());
+    return Stream.concat(digests.keySet().stream(), plugin.getUniformOptionNames().stream())
+        .distinct()
+        .sorted()
+        .map(name -> new OptionRequirement(name, classifyLocalOption(name), digests.get(name)))
+        .toList();
+  }
+
+  private OptionRequirement.Kind classifyLocalOption(String name) {
+    if (plugin.getUniformOptionNames().contains(name)) {
+      return OptionRequirement.Kind.UNIFORM;
+    }
+    return plugin.getLauncherOptionNames().contains(name)
+        ? OptionRequirement.Kind.LAUNCHER
+        : OptionRequirement.Kind.CLIENT;
   }
 
   Map<String, String> parseLocalOptions() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.agent.protocol.OptionRequirement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param pluginOptions options of scope LOCAL, which a local run gives to its own agent. They hold
  *     command text, so they are never serialized
  * @param optionSource where {@code pluginOptions} came from, or null if there are none
- * @param ignoredOptionNames the local options that a fleet's test file sets without effect, because
- *     its agents start the nodes with their own values
+ * @param ignoredOptionNames the launcher's options that a fleet's test file sets. Only the agents'
+ *     equal values are used
  * @param secrets the sources of the options of scope SECRET
  * @param hostNetwork whether a local run stays in the machine's network namespace
  * @param fleet null for a run on this machine alone
@@ -49,6 +50,10 @@ public record LocalSettings(
         metricsPort);
   }
 
+  public List<OptionRequirement> listOptionRequirements() {
+    return fleet == null ? List.of() : fleet.optionRequirements();
+  }
+
   /**
    * The origin of the options of scope LOCAL.
    *
@@ -69,19 +74,39 @@ public record LocalSettings(
    * @param agentCount the run starts when this many agents have joined, or after {@code
    *     joinTimeout}
    * @param cellCount {@code fleet.cells}, or 0 for its default
+   * @param optionRequirements what the other machines' local options must satisfy
    */
   public record FleetSection(
       List<String> coordinators,
       @Nullable String credentialsDirectory,
       int agentCount,
       Duration joinTimeout,
-      int cellCount) {
+      int cellCount,
+      List<OptionRequirement> optionRequirements) {
+    public FleetSection {
+      optionRequirements = requireNonNullElse(optionRequirements, List.of());
+    }
+
+    public FleetSection(
+        List<String> coordinators,
+        @Nullable String credentialsDirectory,
+        int agentCount,
+        Duration joinTimeout,
+        int cellCount) {
+      this(coordinators, credentialsDirectory, agentCount, joinTimeout, cellCount, List.of());
+    }
+
     public FleetSection(
         List<String> coordinators,
         @Nullable String credentialsDirectory,
         int agentCount,
         Duration joinTimeout) {
       this(coordinators, credentialsDirectory, agentCount, joinTimeout, 0);
+    }
+
+    public FleetSection withOptionRequirements(List<OptionRequirement> requirements) {
+      return new FleetSection(
+          coordinators, credentialsDirectory, agentCount, joinTimeout, cellCount, requirements);
     }
   }
 }

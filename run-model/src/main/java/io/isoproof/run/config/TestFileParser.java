@@ -126,8 +126,8 @@ public final class TestFileParser {
     FleetSection fleet =
         fleetSection.entries().isEmpty()
             ? null
-            : parseFleet(
-                fleetSection, baseDirectory, databaseParser.parseSection().countClusters());
+            : parseFleet(fleetSection, baseDirectory, databaseParser.parseSection().countClusters())
+                .withOptionRequirements(databaseParser.listOptionRequirements());
     String defaultName = absoluteFile.getFileName().toString().replaceFirst("\\.ya?ml$", "");
     Map<String, String> localOptions = databaseParser.parseLocalOptions();
     List<String> ignoredOptionNames =

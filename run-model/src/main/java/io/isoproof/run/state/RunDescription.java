@@ -1,5 +1,6 @@
 package io.isoproof.run.state;
 
+import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
@@ -15,6 +16,12 @@ import java.util.Map;
 public record RunDescription(String runId, TestConfiguration configuration, Placement placement) {
   /** Returns what agents need to open the run, with the given plugin options. */
   public RunAssignment createAssignment(Map<String, String> options) {
+    return createAssignment(options, List.of());
+  }
+
+  /** Like {@link #createAssignment(Map)}, for a fleet's agents. */
+  public RunAssignment createAssignment(
+      Map<String, String> options, List<OptionRequirement> optionRequirements) {
     boolean offsetsClocks =
         configuration.generateSchedule().stream()
             .anyMatch(fault -> fault.specification().kind() == FaultKind.CLOCK_OFFSET);
@@ -24,7 +31,8 @@ public record RunDescription(String runId, TestConfiguration configuration, Plac
         placement.listRecorderAddresses(),
         offsetsClocks,
         configuration.database().clusterOptions(),
-        configuration.health().logPatterns());
+        configuration.health().logPatterns(),
+        optionRequirements);
   }
 
   private List<Node> listNodes() {

@@ -102,6 +102,7 @@ class TestFileParserTest {
       database:;  plugin: refrence            | 2: database.plugin: unknown value 'refrence'. Did you mean 'reference'?
       database:;  options:;    bug: zzz       | 3: database.options.bug: unknown value 'zzz'. Expected one of: none, lost-update.
       database: {attach: ['a:1'], nodes: 2}   | 1: database.nodes: 'attach' already lists the nodes
+      database: {attach: 'a:1', options: {program: x}} | 1: database.options.program: this option is for nodes that the run starts
       database: {attach: [a]}                 | 1: database.attach: expected an address in host:port form
       fleet: {agents: 3}                      | 1: fleet: list the host:port
       faults: [crash]                         | 1: faults: expected 'none' or a mapping

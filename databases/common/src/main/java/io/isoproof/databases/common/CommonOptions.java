@@ -6,6 +6,9 @@ import io.isoproof.api.PluginOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,6 +29,9 @@ public final class CommonOptions {
   /** The options that only the launchers use. */
   public static final Set<String> LAUNCHER_OPTION_NAMES =
       Set.of(INSTALLATION_DIRECTORY, SERVER_ARGUMENTS);
+
+  /** The local options that each process must have with the same value. */
+  public static final Set<String> UNIFORM_OPTION_NAMES = Set.of(CONNECTION_PARAMETERS);
 
   private CommonOptions() {}
 
@@ -68,6 +74,38 @@ public final class CommonOptions {
         .map(name -> cluster.options().getOrDefault(name, "").strip())
         .filter(parameters -> !parameters.isEmpty())
         .collect(Collectors.joining("&"));
+  }
+
+  /**
+   * Rejects a connection parameter that the plugin would override with another value.
+   *
+   * @param fixedValues the plugin's value of each such parameter, or "" if no value can be accepted
+   * @throws IllegalArgumentException if the options have another value
+   */
+  public static void requireConnectionParameters(Cluster cluster, Map<String, String> fixedValues) {
+    fixedValues.forEach(
+        (name, fixedValue) -> {
+          if (!findConnectionParameter(cluster, name)
+              .orElse(fixedValue)
+              .equalsIgnoreCase(fixedValue)) {
+            throw new IllegalArgumentException(
+                "the plugin %s. Remove '%s' from the connection parameters."
+                    .formatted(
+                        fixedValue.isEmpty()
+                            ? "sets " + name + " itself"
+                            : "connects with " + name + "=" + fixedValue,
+                        name));
+          }
+        });
+  }
+
+  /** Returns the last value of a parameter in any letter case. A name alone means "true". */
+  public static Optional<String> findConnectionParameter(Cluster cluster, String name) {
+    return Pattern.compile("(?i)(?:^|[&;])" + Pattern.quote(name) + "(?:=([^&;]*))?(?=$|[&;])")
+        .matcher(getConnectionParameters(cluster))
+        .results()
+        .map(match -> Objects.requireNonNullElse(match.group(1), "true"))
+        .reduce((_, last) -> last);
   }
 
   /** Throws IllegalArgumentException if {@code logRedirection} is found in the arguments. */

@@ -131,12 +131,28 @@ public final class SqlDatabase implements Database {
       if (dialect.isLoginRejection(e)) {
         throw CommonOptions.createLoginError(node, e);
       }
+      Optional<String> remedy = dialect.findLoginRemedy(e);
+      if (remedy.isPresent()) {
+        throw new IllegalArgumentException(
+            "cannot log in to %s: %s".formatted(node.formatAddress(), remedy.get()), e);
+      }
       throw e;
     }
   }
 
   @Override
   public void setUp() throws SQLException {
+    List<Node> primaries = new ArrayList<>();
+    for (Node node : findReachableNodes(writableNodes)) {
+      try (SqlSession session = openSession(node, DDL_TIMEOUT)) {
+        if (!session.getServer().replica()) {
+          primaries.add(node);
+        }
+      }
+    }
+    if (primaries.size() > 1) {
+      dialect.requireMultiplePrimaries(primaries);
+    }
     executeStatement(findFirstPrimary(), dialect.formatCreateTable(tableName));
     for (Node node : findReachableNodes(nodes)) {
       // Fails, so that setUp is repeated, until replication has delivered the table.

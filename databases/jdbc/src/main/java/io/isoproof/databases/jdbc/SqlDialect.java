@@ -5,6 +5,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * What differs between SQL databases. The run's table has the columns {@code id} and {@code
@@ -25,6 +27,13 @@ public interface SqlDialect {
   /** Returns whether the server takes part in replication as its role requires. */
   boolean isRecovered(Statement statement) throws SQLException;
 
+  /**
+   * Checks that all of {@code primaries}, which are two or more, may get writes.
+   *
+   * @throws IllegalArgumentException if one of them may be a replica that is not read-only
+   */
+  default void requireMultiplePrimaries(List<Node> primaries) throws SQLException {}
+
   /** Returns an idempotent statement that creates the table. */
   String formatCreateTable(String tableName);
 
@@ -33,6 +42,11 @@ public interface SqlDialect {
 
   /** Returns whether {@code error} means that the user, password or database is wrong. */
   boolean isLoginRejection(SQLException error);
+
+  /** Returns the remedy if {@code error} means that the connection parameters prevent a login. */
+  default Optional<String> findLoginRemedy(SQLException error) {
+    return Optional.empty();
+  }
 
   /** Returns whether {@code error} means that the server is a replica or otherwise read-only. */
   boolean isReadOnlyRejection(SQLException error);

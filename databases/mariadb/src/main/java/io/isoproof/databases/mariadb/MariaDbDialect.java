@@ -12,8 +12,10 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import org.mariadb.jdbc.Configuration;
@@ -21,6 +23,10 @@ import org.mariadb.jdbc.Driver;
 
 /** The statements and error codes of MariaDB, MySQL and compatible servers. */
 record MariaDbDialect(Cluster cluster) implements SqlDialect {
+  /** The connection parameters that {@link #openConnection} overrides. */
+  static final Map<String, String> FIXED_PARAMETERS =
+      Map.of("transactionReplay", "false", "allowLocalInfile", "false");
+
   private static final int ER_DBACCESS_DENIED_ERROR = 1044;
   private static final int ER_ACCESS_DENIED_ERROR = 1045;
   private static final int ER_BAD_DB_ERROR = 1049;
@@ -29,11 +35,20 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
   private static final int ER_CANT_EXECUTE_IN_READ_ONLY_TRANSACTION = 1792;
   private static final int ER_READ_ONLY_MODE = 1836;
 
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The status variable that is equal on the members of a Galera cluster, and else empty. */
+  private static final String CLUSTER_ID = "wsrep_cluster_state_uuid";
+
   /** The bits of {@code wsrep_sync_wait} for reads and BEGIN (1), updates (2) and inserts (4). */
   private static final int SYNC_WAIT_MASK = 1 | 2 | 4;
 
   /** The {@code wsrep_local_state} of a node that neither receives nor donates a state transfer. */
   private static final String SYNCED_STATE = "4";
+
+  /** Each makes a server refuse writes. Aurora's readers have only the second. */
+  private static final List<String> READ_ONLY_VARIABLES =
+      List.of("read_only", "innodb_read_only", "tx_read_only", "transaction_read_only");
 
   private static final Map<Integer, String> ERROR_NAMES =
       Map.of(
@@ -58,8 +73,7 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
     Properties properties = SqlOptions.createProperties(cluster);
     properties.setProperty("connectTimeout", Long.toString(timeout.toMillis()));
     properties.setProperty("socketTimeout", Long.toString(timeout.toMillis()));
-    // Without TLS, MySQL's default caching_sha2_password needs the server's RSA key for a login.
-    properties.setProperty("allowPublicKeyRetrieval", "true");
+
     Configuration configuration =
         Configuration.parse(SqlOptions.formatUrl("mariadb", node, cluster), properties);
     return Driver.connect(
@@ -72,13 +86,16 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
         queryValues(
             statement,
             """
-            SHOW VARIABLES WHERE variable_name IN ('read_only', 'tx_read_only', 'wsrep_sync_wait',
+            SHOW GLOBAL VARIABLES WHERE variable_name IN ('read_only', 'innodb_read_only',
+              'tx_read_only', 'transaction_read_only', 'wsrep_sync_wait',
               'innodb_snapshot_isolation', 'innodb_lock_wait_timeout', 'idle_transaction_timeout')
             """);
     // These servers have no variables of transaction scope. Their proxies track session variables.
     List<String> beginStatements = new ArrayList<>();
     List<String> assignments = listAssignments(variables.keySet(), timeout);
-    boolean isReplica = !variables.getOrDefault("read_only", "OFF").matches("OFF|0");
+    boolean isReplica =
+        READ_ONLY_VARIABLES.stream()
+            .anyMatch(name -> !variables.getOrDefault(name, "OFF").matches("OFF|0"));
     if (!isReplica && cluster.nodes().size() > 1) {
       // A demoted primary's read_only does not stop a privileged account, but this does.
       assignments.add(
@@ -111,6 +128,33 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
     return "ON".equals(status.get("wsrep_ready"))
         && (SYNCED_STATE.equals(status.get("wsrep_local_state"))
             || "ON".equals(variables.get("wsrep_desync")));
+  }
+
+  /**
+   * A replica accepts writes by default, and one that conflicts stops its replication. The server
+   * does not show an ordinary user that it is a replica, so the test file must rule that out.
+   */
+  @Override
+  public void requireMultiplePrimaries(List<Node> primaries) throws SQLException {
+    if (Boolean.parseBoolean(cluster.getOption(MariaDbPlugin.MULTI_PRIMARY))) {
+      return;
+    }
+    Set<String> clusterIds = new HashSet<>();
+    for (Node node : primaries) {
+      try (Connection connection = openConnection(node, STATUS_TIMEOUT);
+          Statement statement = connection.createStatement()) {
+        clusterIds.add(
+            queryValues(statement, "SHOW GLOBAL STATUS LIKE '" + CLUSTER_ID + "'")
+                .getOrDefault(CLUSTER_ID, ""));
+      }
+    }
+    if (clusterIds.size() > 1 || clusterIds.contains("")) {
+      throw new IllegalArgumentException(
+          "%s all accept writes, but are not one Galera cluster. Writes to a replica can stop its replication, so set read_only on each replica. If all are primaries, set the option '%s: true'."
+              .formatted(
+                  primaries.stream().map(Node::formatAddress).toList(),
+                  MariaDbPlugin.MULTI_PRIMARY));
+    }
   }
 
   private List<String> listAssignments(Set<String> serverVariables, Duration timeout) {
@@ -172,6 +216,15 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
   public boolean isLoginRejection(SQLException error) {
     return Set.of(ER_DBACCESS_DENIED_ERROR, ER_ACCESS_DENIED_ERROR, ER_BAD_DB_ERROR)
         .contains(error.getErrorCode());
+  }
+
+  /** The driver gives this error no code of its own. */
+  @Override
+  public Optional<String> findLoginRemedy(SQLException error) {
+    return String.valueOf(error.getMessage()).contains("RSA public key is not available")
+        ? Optional.of(
+            "without TLS, MySQL needs the password encrypted with its RSA key. Add one of these to the option 'connection-parameters': sslMode=verify-full, serverRsaPublicKeyFile=PATH, or allowPublicKeyRetrieval=true, which trusts any key that the server sends.")
+        : Optional.empty();
   }
 
   @Override

@@ -22,6 +22,7 @@ public final class MariaDbPlugin implements DatabasePlugin {
   static final String SNAPSHOT_ISOLATION = "innodb-snapshot-isolation";
   static final String SYNC_WAIT = "wsrep-sync-wait";
   static final String SERVER_DEFAULT = "default";
+  static final String MULTI_PRIMARY = "multi-primary";
   private static final String CONNECT_TO = "connect-to";
 
   /**
@@ -55,7 +56,12 @@ public final class MariaDbPlugin implements DatabasePlugin {
             SERVER_DEFAULT,
             "true",
             "false"),
-        PluginOption.ofChoice(CONNECT_TO, "The nodes that run transactions", "all", "first"));
+        PluginOption.ofChoice(CONNECT_TO, "The nodes that run transactions", "all", "first"),
+        PluginOption.ofChoice(
+            MULTI_PRIMARY,
+            "Whether several nodes outside one Galera cluster may all get writes",
+            "false",
+            "true"));
   }
 
   @Override
@@ -94,7 +100,13 @@ public final class MariaDbPlugin implements DatabasePlugin {
   }
 
   @Override
+  public Set<String> getUniformOptionNames() {
+    return CommonOptions.UNIFORM_OPTION_NAMES;
+  }
+
+  @Override
   public Database openDatabase(Cluster cluster) {
+    CommonOptions.requireConnectionParameters(cluster, MariaDbDialect.FIXED_PARAMETERS);
     return new SqlDatabase(
         cluster,
         new MariaDbDialect(cluster),

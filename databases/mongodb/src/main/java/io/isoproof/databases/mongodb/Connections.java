@@ -2,7 +2,6 @@ package io.isoproof.databases.mongodb;
 
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
-import com.mongodb.MongoCredential;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.connection.ClusterConnectionMode;
@@ -10,6 +9,8 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.NodeProbe;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,18 @@ final class Connections implements AutoCloseable {
 
   Connections(Cluster cluster) {
     this.cluster = cluster;
+    CommonOptions.requireConnectionParameters(
+        cluster,
+        Map.of(
+            "retryReads", "false",
+            "retryWrites", "false",
+            "directConnection", "false",
+            "loadBalanced", "false",
+            "readPreference", "primary",
+            "readConcernLevel", cluster.getOption(MongoDbPlugin.READ_CONCERN),
+            "w", cluster.getOption(MongoDbPlugin.WRITE_CONCERN),
+            "appName", "",
+            "timeoutMS", ""));
   }
 
   static String formatAddresses(List<Node> nodes) {
@@ -62,39 +75,49 @@ final class Connections implements AutoCloseable {
   }
 
   private MongoClient createClient(PoolKey key) {
-    long timeoutMillis = key.timeout().toMillis();
-    String url =
-        "mongodb://"
-            + formatAddresses(key.seeds())
-            + "/?"
-            + CommonOptions.getConnectionParameters(cluster);
-    MongoClientSettings.Builder settings =
-        MongoClientSettings.builder()
-            .applyConnectionString(new ConnectionString(url))
-            .applicationName(CommonOptions.getTableName(cluster))
-            .retryReads(false)
-            .retryWrites(false)
-            .timeout(timeoutMillis, TimeUnit.MILLISECONDS)
-            .applyToClusterSettings(
-                builder ->
-                    builder
-                        .mode(key.mode())
-                        .serverSelectionTimeout(timeoutMillis, TimeUnit.MILLISECONDS))
-            .applyToSocketSettings(
-                builder -> builder.connectTimeout(timeoutMillis, TimeUnit.MILLISECONDS))
-            .applyToServerSettings(
-                builder -> builder.heartbeatFrequency(HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS))
-            .applyToConnectionPoolSettings(builder -> builder.maxSize(0)) // No limit.
-            .addCommandListener(new NodeTracker(cluster.nodes()));
+    return MongoClients.create(createSettings(key.seeds(), key.mode(), key.timeout()));
+  }
+
+  /** The connection parameters override the defaults that precede them. */
+  MongoClientSettings createSettings(
+      List<Node> seeds, ClusterConnectionMode mode, Duration timeout) {
+    long timeoutMillis = timeout.toMillis();
+    return MongoClientSettings.builder()
+        .applyToClusterSettings(
+            builder -> builder.serverSelectionTimeout(timeoutMillis, TimeUnit.MILLISECONDS))
+        .applyToSocketSettings(
+            builder -> builder.connectTimeout(timeoutMillis, TimeUnit.MILLISECONDS))
+        .applyToServerSettings(
+            builder -> builder.heartbeatFrequency(HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS))
+        .applyToConnectionPoolSettings(builder -> builder.maxSize(0)) // No limit.
+        .applyConnectionString(new ConnectionString(formatUrl(seeds)))
+        .applicationName(CommonOptions.getTableName(cluster))
+        .retryReads(false)
+        .retryWrites(false)
+        .timeout(timeoutMillis, TimeUnit.MILLISECONDS)
+        .applyToClusterSettings(builder -> builder.mode(mode))
+        .addCommandListener(new NodeTracker(cluster.nodes()))
+        .build();
+  }
+
+  /** The login is part of the URL, so that parameters such as authMechanism apply to it. */
+  private String formatUrl(List<Node> seeds) {
     String password = CommonOptions.getPassword(cluster);
-    if (!password.isEmpty()) {
-      settings.credential(
-          MongoCredential.createCredential(
-              cluster.getOption(CommonOptions.USER),
-              cluster.getOption(MongoDbPlugin.AUTHENTICATION_DATABASE),
-              password.toCharArray()));
+    String parameters = CommonOptions.getConnectionParameters(cluster);
+    if (password.isEmpty()) {
+      return "mongodb://%s/?%s".formatted(formatAddresses(seeds), parameters);
     }
-    return MongoClients.create(settings.build());
+    return "mongodb://%s:%s@%s/?authSource=%s&%s"
+        .formatted(
+            encodeText(cluster.getOption(CommonOptions.USER)),
+            encodeText(password),
+            formatAddresses(seeds),
+            encodeText(cluster.getOption(MongoDbPlugin.AUTHENTICATION_DATABASE)),
+            parameters);
+  }
+
+  private static String encodeText(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   @Override

@@ -167,7 +167,7 @@ final class MongoDbDatabase implements Database {
     formation.formCluster();
     MongoDatabase admin = getAdministrationClient().getDatabase("admin");
     Document description = admin.runCommand(new Document("isMaster", 1));
-    if ("isdbgrid".equals(description.getString("msg"))) {
+    if (isRouter(description)) {
       admin.runCommand(new Document("enableSharding", databaseName));
       admin.runCommand(
           new Document("shardCollection", databaseName + "." + collectionName)
@@ -183,6 +183,10 @@ final class MongoDbDatabase implements Database {
                     .requireReachableNodes(set.members())
                     .forEach(this::requireInitialSyncFinished));
     formed = true;
+  }
+
+  private static boolean isRouter(Document description) {
+    return "isdbgrid".equals(description.getString("msg"));
   }
 
   private void createCollection() {
@@ -210,21 +214,31 @@ final class MongoDbDatabase implements Database {
 
   @Override
   public void tearDown() {
-    abortOpenTransactions();
+    List<Node> routers =
+        NodeProbe.selectNodes(
+            topology.getSeeds(), node -> isRouter(connections.describeNode(node)));
+    if (routers.isEmpty()) {
+      abortOpenTransactions(getAdministrationClient());
+    }
+    routers.forEach(
+        router ->
+            abortOpenTransactions(connections.getDirectClient(router, ClusterFormation.TIMEOUT)));
     getDatabase().getCollection(collectionName).drop();
   }
 
   /**
    * Aborts this run's abandoned transactions, found by their application name. They outlive their
-   * connections, and would block the drop until they expire, by default after a minute.
+   * connections, and would block the drop until they expire, by default after a minute. Only an
+   * administrator may list the shards' operations, so each router lists its own.
    */
-  private void abortOpenTransactions() {
-    MongoDatabase admin = getAdministrationClient().getDatabase("admin");
+  private void abortOpenTransactions(MongoClient client) {
+    MongoDatabase admin = client.getDatabase("admin");
     List<Document> sessionIds =
         admin
             .aggregate(
                 List.of(
-                    new Document("$currentOp", new Document("idleSessions", true)),
+                    new Document(
+                        "$currentOp", new Document("idleSessions", true).append("localOps", true)),
                     new Document(
                         "$match",
                         new Document("appName", collectionName)

@@ -57,6 +57,11 @@ public final class MongoDbPlugin implements DatabasePlugin {
     return CommonOptions.LAUNCHER_OPTION_NAMES;
   }
 
+  @Override
+  public Set<String> getUniformOptionNames() {
+    return CommonOptions.UNIFORM_OPTION_NAMES;
+  }
+
   /** A member steps down, and WiredTiger writes a checkpoint, before it exits. */
   @Override
   public Duration getStopTimeout(Map<String, String> options) {

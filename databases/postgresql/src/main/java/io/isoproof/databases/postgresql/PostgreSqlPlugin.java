@@ -65,6 +65,11 @@ public final class PostgreSqlPlugin implements DatabasePlugin {
   }
 
   @Override
+  public Set<String> getUniformOptionNames() {
+    return CommonOptions.UNIFORM_OPTION_NAMES;
+  }
+
+  @Override
   public Database openDatabase(Cluster cluster) {
     boolean readFromReplicas = cluster.getOption(READ_FROM).equals("all");
     if (readFromReplicas && cluster.getOption(SqlOptions.ISOLATION).equals("serializable")) {

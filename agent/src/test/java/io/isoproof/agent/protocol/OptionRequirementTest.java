@@ -1,0 +1,36 @@
+package io.isoproof.agent.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.isoproof.agent.config.OptionDigests;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OptionRequirementTest {
+  @ParameterizedTest
+  @CsvSource({
+    "UNIFORM, tls, tls, true",
+    "UNIFORM, tls, ' tls ', true",
+    "UNIFORM, '', '', true",
+    "UNIFORM, tls, '', false",
+    "UNIFORM, tls, plain, false",
+    "UNIFORM, '', tls, false",
+    "CLIENT, /a/client, /b/client, true",
+    "CLIENT, /a/client, '', false",
+    "LAUNCHER, --fast, --fast, true",
+    "LAUNCHER, --fast, --slow, false",
+    "LAUNCHER, --fast, '', false"
+  })
+  void agentValueIsComparedAsTheKindRequires(
+      OptionRequirement.Kind kind, String testValue, String agentValue, boolean isAccepted) {
+    var requirement = new OptionRequirement("name", kind, computeDigests(testValue).get("name"));
+
+    assertThat(requirement.findViolation(computeDigests(agentValue), "agent").isEmpty())
+        .isEqualTo(isAccepted);
+  }
+
+  private static Map<String, String> computeDigests(String value) {
+    return OptionDigests.computeFleetDigests(Map.of("name", value));
+  }
+}

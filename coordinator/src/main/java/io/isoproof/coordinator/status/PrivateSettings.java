@@ -1,0 +1,55 @@
+package io.isoproof.coordinator.status;
+
+import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.agent.protocol.OptionRequirement;
+import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.config.LocalSettings;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The settings that a standby takes from its own test file, in a form that can be compared.
+ *
+ * @param secretDigests the digests of the secret options
+ */
+public record PrivateSettings(
+    List<OptionRequirement> optionRequirements, Map<String, String> secretDigests) {
+  public static PrivateSettings readSettings(LocalSettings settings) {
+    Map<String, String> secrets = new HashMap<>();
+    settings.secrets().forEach((name, source) -> secrets.put(name, source.readSecret()));
+    return new PrivateSettings(
+        settings.listOptionRequirements(), OptionDigests.computeFleetDigests(secrets));
+  }
+
+  /**
+   * Compares the active coordinator's settings, which are these, with a standby's.
+   *
+   * @throws ConfigurationException if the standby would connect differently after a takeover
+   */
+  public void requireAgreement(PrivateSettings standby) {
+    Map<String, String> standbyDigests = new HashMap<>();
+    standby.optionRequirements.forEach(
+        option -> standbyDigests.compute(option.name(), (_, _) -> option.digest()));
+    Optional<String> violation =
+        OptionRequirement.findClientViolation(
+                optionRequirements, standbyDigests, "this standby's test file")
+            .or(() -> findOtherSecret(standby));
+    if (violation.isPresent()) {
+      throw new ConfigurationException(violation.get());
+    }
+  }
+
+  private Optional<String> findOtherSecret(PrivateSettings standby) {
+    return Stream.concat(secretDigests.keySet().stream(), standby.secretDigests.keySet().stream())
+        .filter(
+            name -> !secretDigests.getOrDefault(name, "").equals(standby.secretDigests.get(name)))
+        .findFirst()
+        .map(
+            name ->
+                "the secret database.options.%s differs between the coordinator and this standby. Give both the same value."
+                    .formatted(name));
+  }
+}
