@@ -59,3 +59,18 @@ A node started with `exec runuser -u nobody -- SERVER` lost its assigned group I
 The root cause was that the probe imitated the assignment and not the process. So rules and probes now come from the identity that the owner of the listening socket has when the fault starts. `WrappedNodeTest` cuts one of three nodes that all run as user 65534, and expects no effect for a node that takes the agent's identity.
 
 nft resolves a cgroup's path against `/sys/fs/cgroup` when the rule is added, so the path needs `unified/` on a hybrid machine, and a service whose cgroup is created again needs a new rule.
+
+## Undeclared ports
+
+On a fleet, only the plugin's ports were cut. Peers that also talked on port + 1000, as a Redis cluster bus or Patroni's REST API does on its own port, were not partitioned, and the fault was reported as effective. The initiator's machine must know which node owns the destination port, and only the listener's machine knows that.
+
+| Option | Outcome |
+|---|---|
+| Drop all that a node sends to the peer's machine | Not built. It is wrong for packed nodes, and cuts a node from other services on that machine |
+| Drop on the receiver, by the socket's cgroup | Not built. It cannot tell a node from a client on the sender's machine |
+| Have the user declare further ports | Not built. The agent can know them, and some are drawn anew at each start |
+| Each agent reports its nodes' listening ports, and the fault names them | Chosen |
+
+Searching every descriptor of every node process is slow, so an agent does that only when the machine's listening sockets change, and before a fault. A port that opens during a fault ends it, with a detail. Extending the rules instead would leave a time in which packets crossed. UDP sockets in the ephemeral range are omitted, because each DNS query would otherwise end a partition.
+
+A node now marks every connection that it opens. With only the known ports marked, an idle connection would have no mark at the fault's start, and its first inbound packet would pass.

@@ -111,7 +111,8 @@ final class LinuxRunHost implements RunHost {
         activeFaults,
         new File(configuration.directory()).getUsableSpace(),
         CpuTimes.readMachineTimes(),
-        processes.getLogFollower().listMatches());
+        processes.getLogFollower().listMatches(),
+        network.getUndeclaredPorts());
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.isoproof.agent.fault;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
 
 /**
  * A fault, in terms of process names. The same value may be sent to several agents: each applies
@@ -30,6 +32,16 @@ public sealed interface Fault {
    */
   sealed interface NetworkFault extends Fault {}
 
+  /** A fault on the links of database nodes. */
+  sealed interface LinkFault extends NetworkFault {
+    List<Link> links();
+
+    /** Returns each node's ports beyond the declared ones, as its agent has reported them. */
+    Map<String, SortedSet<Integer>> undeclaredPorts();
+
+    LinkFault withUndeclaredPorts(Map<String, SortedSet<Integer>> portsByNode);
+  }
+
   /**
    * Kills each process tree with SIGKILL. Healing starts it again, except for a worker process,
    * which the coordinator must start with a new stream ID. The name {@code
@@ -47,14 +59,35 @@ public sealed interface Fault {
   record ClockOffset(List<String> processNames, long offsetMillis) implements ProcessFault {}
 
   /** Drops every packet on the links. */
-  record Partition(List<Link> links) implements NetworkFault {}
+  record Partition(List<Link> links, Map<String, SortedSet<Integer>> undeclaredPorts)
+      implements LinkFault {
+    public Partition(List<Link> links) {
+      this(links, Map.of());
+    }
+
+    @Override
+    public LinkFault withUndeclaredPorts(Map<String, SortedSet<Integer>> portsByNode) {
+      return new Partition(links, portsByNode);
+    }
+  }
 
   /** Drops each packet on the links with {@code probability}. */
-  record PacketLoss(List<Link> links, double probability) implements NetworkFault {
+  record PacketLoss(
+      List<Link> links, double probability, Map<String, SortedSet<Integer>> undeclaredPorts)
+      implements LinkFault {
     public PacketLoss {
       if (!(probability > 0 && probability <= 1)) {
         throw new IllegalArgumentException("probability must be in (0, 1], but is " + probability);
       }
+    }
+
+    public PacketLoss(List<Link> links, double probability) {
+      this(links, probability, Map.of());
+    }
+
+    @Override
+    public LinkFault withUndeclaredPorts(Map<String, SortedSet<Integer>> portsByNode) {
+      return new PacketLoss(links, probability, portsByNode);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.isoproof.agent.fault;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The side effects of faults. Calls for different fault IDs may be concurrent. */
@@ -18,10 +19,12 @@ public interface FaultActuator {
   Effect applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
       throws IOException;
 
-  /** Returns whether it is certain that the rules of an applied network fault no longer exist. */
-  default boolean hasLostRules(long faultId) {
-    return false;
-  }
+  /**
+   * Returns what has ended the effect of an applied fault, or a part of it, if that is certain. The
+   * text continues "the fault ended when". It must not wait for another fault's step, and may run
+   * concurrently with {@link #undoFault}, in which case its result is discarded.
+   */
+  Optional<String> findLostEffect(long faultId, Fault fault);
 
   /**
    * Removes whatever exists of a fault, and returns the evidence. Idempotent, and safe for a fault

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A fault is applied at most once, only after its intent is durable, and never after a request
  * to heal it. It is undone on request, when its lease expires, and after a restart. Healing never
- * depends on a successful log write.
+ * depends on a successful log write. Its effect is watched from its confirmation until it is
+ * undone.
  *
  * <p>Thread-safe. The steps of one fault hold that fault's lock, which is taken before this
  * object's, so a slow fault delays neither the application nor the heal of another.
@@ -40,6 +43,7 @@ public final class FaultStateMachine {
     final Fault fault;
     final AtomicBoolean expiring = new AtomicBoolean();
     volatile long deadlineMillis;
+    volatile boolean undoStarted;
     volatile @Nullable FaultStatus status;
 
     OpenFault(long faultId, Fault fault, long deadlineMillis) {
@@ -59,6 +63,7 @@ public final class FaultStateMachine {
   private final Map<Long, OpenFault> openFaults = new LinkedHashMap<>();
   private final Map<Long, FaultStatus> resolvedFaults = new HashMap<>();
   private final Map<Long, Injection> injectionsByFaultId = new ConcurrentHashMap<>();
+  private final Map<Long, String> interruptionsByFaultId = new ConcurrentHashMap<>();
   private final List<OpenFault> recoveredFaults = new ArrayList<>();
   private long currentEpoch;
   private long durableEpoch;
@@ -204,7 +209,8 @@ public final class FaultStateMachine {
               effect.evidence(),
               null,
               confirmationMillis,
-              effect.missedTargets());
+              effect.missedTargets(),
+              null);
       open.status = status;
       return status;
     } catch (IOException e) {
@@ -232,7 +238,8 @@ public final class FaultStateMachine {
             status.detail(),
             status.undoCommand(),
             clockMillis.getAsLong() - injection.clockMillis(),
-            injection.missedTargets());
+            injection.missedTargets(),
+            interruptionsByFaultId.get(status.faultId()));
   }
 
   private FaultStatus undoOrRejectFault(long epoch, long faultId) throws IOException {
@@ -286,32 +293,45 @@ public final class FaultStateMachine {
     }
   }
 
-  /** Returns whether a network fault has newly lost its rules. Call it periodically. */
-  public boolean detectLostRules() {
+  /** Returns whether a fault has newly lost its effect. Call it periodically. */
+  public boolean detectLostEffects() {
     boolean detected = false;
     for (OpenFault open : listOpenFaults()) {
-      FaultStatus status = open.status;
-      if (open.fault instanceof Fault.NetworkFault
-          && status != null
-          && status.state() == State.APPLIED) {
-        synchronized (open) { // A heal also removes the rules.
-          if (status.equals(open.status)
-              && findResolution(open.faultId) == null
-              && actuator.hasLostRules(open.faultId)) {
-            open.status =
-                new FaultStatus(
-                    open.faultId, State.INTERRUPTED, "another program removed its rules");
-            detected = true;
-          }
-        }
-      }
+      detected |= detectLostEffect(open);
     }
     return detected;
   }
 
+  /** Takes no lock, because a slow heal holds its fault's lock and must not delay the others. */
+  private boolean detectLostEffect(OpenFault open) {
+    Injection injection = injectionsByFaultId.get(open.faultId);
+    if (injection == null || open.undoStarted || interruptionsByFaultId.containsKey(open.faultId)) {
+      return false;
+    }
+    Optional<String> cause = actuator.findLostEffect(open.faultId, open.fault);
+    if (cause.isEmpty() || open.undoStarted) {
+      return false;
+    }
+    double elapsedSeconds = (clockMillis.getAsLong() - injection.clockMillis()) / 1000.0;
+    interruptionsByFaultId.putIfAbsent(
+        open.faultId, String.format(Locale.ROOT, "%s, after %.1f s", cause.get(), elapsedSeconds));
+    return true;
+  }
+
   /** Returns the faults that are applied, interrupted or stuck. */
   public List<FaultStatus> getActiveFaults() {
-    return listOpenFaults().stream().map(open -> open.status).filter(Objects::nonNull).toList();
+    return listOpenFaults().stream()
+        .map(open -> open.status)
+        .filter(Objects::nonNull)
+        .map(this::markIfInterrupted)
+        .toList();
+  }
+
+  private FaultStatus markIfInterrupted(FaultStatus status) {
+    String interruption = interruptionsByFaultId.get(status.faultId());
+    return status.state() == State.APPLIED && interruption != null
+        ? new FaultStatus(status.faultId(), State.INTERRUPTED, interruption)
+        : status;
   }
 
   private synchronized List<OpenFault> listOpenFaults() {
@@ -328,6 +348,8 @@ public final class FaultStateMachine {
       if (resolved != null) {
         return resolved;
       }
+      var _ = detectLostEffect(open);
+      open.undoStarted = true;
       try {
         String evidence = actuator.undoFault(open.faultId, open.fault);
         String detail = finalState == State.HEALED ? reason + ": " + evidence : reason;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     effect or its heal, or 0 if that is unknown
  * @param missedTargets for a fault that was applied, the targets that it did not affect, with the
  *     reasons
+ * @param interruption for a fault that was applied, what ended its effect before the heal, and when
  */
 public record FaultStatus(
     long faultId,
@@ -19,15 +20,13 @@ public record FaultStatus(
     String detail,
     @Nullable String undoCommand,
     long confirmationMillis,
-    @Nullable String missedTargets) {
+    @Nullable String missedTargets,
+    @Nullable String interruption) {
   /** {@link #NO_EFFECT} and {@link #HEALED} are final. */
   public enum State {
     /** The effect is confirmed. */
     APPLIED,
-    /**
-     * Another program has removed the effect, or the agent has restarted. The fault awaits its
-     * heal.
-     */
+    /** The effect has ended early, or the agent has restarted. The fault awaits its heal. */
     INTERRUPTED,
     /** The effect could not be produced or confirmed, and nothing of the fault remains. */
     NO_EFFECT,
@@ -47,6 +46,6 @@ public record FaultStatus(
       String detail,
       @Nullable String undoCommand,
       long confirmationMillis) {
-    this(faultId, state, detail, undoCommand, confirmationMillis, null);
+    this(faultId, state, detail, undoCommand, confirmationMillis, null, null);
   }
 }

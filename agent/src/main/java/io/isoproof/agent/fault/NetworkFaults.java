@@ -2,6 +2,7 @@ package io.isoproof.agent.fault;
 
 import io.isoproof.agent.fault.Fault.NetworkFault;
 import java.io.IOException;
+import java.util.Optional;
 
 /** Drops the packets of a run's processes. Thread-safe. */
 public interface NetworkFaults {
@@ -16,8 +17,13 @@ public interface NetworkFaults {
   String applyFault(long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected)
       throws IOException;
 
-  /** Returns whether it is certain that the rules of an applied fault no longer exist. */
-  default boolean hasLostRules(long faultId) {
+  /** See {@link FaultActuator#findLostEffect}. */
+  default Optional<String> findLostEffect(long faultId) {
+    return Optional.empty();
+  }
+
+  /** Looks for new ports of the nodes, and returns whether the agent's status has changed. */
+  default boolean updateUndeclaredPorts() {
     return false;
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param source a numeric IP address, or null for any
  * @param destination a numeric IP address, or null for any
  * @param condition further nftables matches, or empty
- * @param ports a port or a range that completes {@code condition}, or null
+ * @param ports ports and ranges, separated by commas, that complete {@code condition}, or null
  */
 record DropRule(
     Hook hook,

@@ -13,12 +13,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -32,7 +34,15 @@ final class FilteredNetwork implements Network {
   private record Route(String sender, String targetName, InetSocketAddress target) {}
 
   /** A fault's rules on this machine, and one route that they affect. */
-  private record Plan(List<DropRule> rules, Route route, List<Link> links) {}
+  private record Plan(
+      List<DropRule> rules,
+      Route route,
+      List<Link> links,
+      Map<String, SortedSet<Integer>> undeclaredPorts) {
+    List<String> listEndpointNames() {
+      return links.stream().flatMap(link -> Stream.of(link.from(), link.to())).distinct().toList();
+    }
+  }
 
   private record ProbeResult(boolean reachable, long clockNanos) {
     boolean isRecent() {
@@ -53,6 +63,7 @@ final class FilteredNetwork implements Network {
   private final Map<Integer, Object> locksByClusterIndex = new ConcurrentHashMap<>();
   private final Map<String, NodeProcess> processesByNode = new ConcurrentHashMap<>();
   private final Map<Route, ProbeResult> earlyProbes = new ConcurrentHashMap<>();
+  private volatile Map<String, SortedSet<Integer>> undeclaredPorts = Map.of();
 
   FilteredNetwork(Supplier<RunAssignment> currentRun, Topology topology, PacketFilter filter) {
     run = currentRun.get();
@@ -80,6 +91,18 @@ final class FilteredNetwork implements Network {
   @Override
   public void refreshSenders() throws IOException {
     topology.refreshSenders(processesByNode);
+  }
+
+  @Override
+  public boolean updateUndeclaredPorts() {
+    Map<String, SortedSet<Integer>> previous = undeclaredPorts;
+    undeclaredPorts = topology.findUndeclaredPorts(processesByNode);
+    return !undeclaredPorts.equals(previous);
+  }
+
+  @Override
+  public Map<String, SortedSet<Integer>> getUndeclaredPorts() {
+    return undeclaredPorts;
   }
 
   @Override
@@ -123,33 +146,51 @@ final class FilteredNetwork implements Network {
   /** Fails unless the rules select the real packets of each local node on the plan's links. */
   private void confirmServers(Plan plan) throws IOException {
     List<ProcessEntry> table = ProcessEntry.readAll();
-    for (String name :
-        plan.links().stream()
-            .flatMap(link -> Stream.of(link.from(), link.to()))
-            .distinct()
-            .toList()) {
+    for (String name : plan.listEndpointNames()) {
       NodeProcess process = processesByNode.get(name);
       if (process != null) {
         new RuleCoverage(topology, run.getNode(name))
             .confirmProcesses(process.listProcesses(table));
       }
     }
+    Optional<String> problem = findUnselectedPort(plan);
+    if (problem.isPresent()) {
+      throw new IOException(problem.get());
+    }
+  }
+
+  /** Describes a port that a local node has opened since the coordinator sent the fault. */
+  private Optional<String> findUnselectedPort(Plan plan) {
+    Map<String, SortedSet<Integer>> portsByNode = topology.findUndeclaredPorts(processesByNode);
+    for (String name : plan.listEndpointNames()) {
+      for (int port : portsByNode.getOrDefault(name, Collections.emptySortedSet())) {
+        if (!plan.undeclaredPorts()
+            .getOrDefault(name, Collections.emptySortedSet())
+            .contains(port)) {
+          return Optional.of(
+              "%s began to listen on port %d, which the rules do not select".formatted(name, port));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private Plan planFault(NetworkFault fault) throws IOException {
     return switch (fault) {
-      case Fault.Partition partition -> planLinks(partition.links());
-      case Fault.PacketLoss loss -> planLinks(loss.links());
+      case Fault.LinkFault linkFault -> planLinks(linkFault);
       case Fault.RecorderPartition partition -> planRecorderPartition(partition.workerNames());
     };
   }
 
-  private Plan planLinks(List<Link> links) throws IOException {
+  private Plan planLinks(Fault.LinkFault fault) throws IOException {
     topology.refreshSenders(processesByNode);
+    topology.addUndeclaredPorts(
+        fault.undeclaredPorts().values().stream().flatMap(Set::stream).toList());
     Set<DropRule> rules = new LinkedHashSet<>();
     Link localLink = null;
-    for (Link link : links) {
-      if (rules.addAll(topology.createLinkRules(link)) && localLink == null) {
+    for (Link link : fault.links()) {
+      if (rules.addAll(topology.createLinkRules(link, fault.undeclaredPorts()))
+          && localLink == null) {
         localLink = link;
       }
     }
@@ -157,7 +198,7 @@ final class FilteredNetwork implements Network {
       throw new IOException("none of the links has an end on this machine");
     }
     Route route = createRoute(topology.canInitiate(localLink) ? localLink : localLink.reverse());
-    return new Plan(List.copyOf(rules), route, links);
+    return new Plan(List.copyOf(rules), route, fault.links(), fault.undeclaredPorts());
   }
 
   private Route createRoute(Link link) throws IOException {
@@ -182,7 +223,7 @@ final class FilteredNetwork implements Network {
       recorders.forEach(recorder -> rules.addAll(topology.createRecorderRules(worker, recorder)));
     }
     Route route = new Route(localWorkers.getFirst(), "the first recorder", recorders.getFirst());
-    return new Plan(List.copyOf(rules), route, List.of());
+    return new Plan(List.copyOf(rules), route, List.of(), Map.of());
   }
 
   private String confirmPartition(Plan plan, Optional<Route> uncutRoute) throws IOException {
@@ -251,8 +292,10 @@ final class FilteredNetwork implements Network {
   }
 
   @Override
-  public boolean hasLostRules(long faultId) {
-    return filter.hasLostRules(faultId);
+  public Optional<String> findLostEffect(long faultId) {
+    return filter.hasLostRules(faultId)
+        ? Optional.of("another program removed its rules")
+        : Optional.ofNullable(activePlans.get(faultId)).flatMap(this::findUnselectedPort);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,7 +125,8 @@ final class NamespaceTopology implements Topology {
   }
 
   @Override
-  public List<DropRule> createLinkRules(Link link) throws IOException {
+  public List<DropRule> createLinkRules(Link link, Map<String, SortedSet<Integer>> undeclaredPorts)
+      throws IOException {
     boolean fromClients = link.from().equals(Link.CLIENTS);
     if (!hasSender(fromClients ? link.to() : link.from())) {
       return List.of();

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.function.Supplier;
 
 /** Gives a run's processes their network identities, and drops their packets. Thread-safe. */
@@ -69,6 +70,11 @@ public interface Network extends NetworkFaults {
 
   /** Sets how to find the processes of {@code node}. */
   default void registerNode(Node node, NodeProcess process) {}
+
+  /** Returns the ports of each local node that other agents must know to select its packets. */
+  default Map<String, SortedSet<Integer>> getUndeclaredPorts() {
+    return Map.of();
+  }
 
   /** Updates the rules that identify packets to the nodes' current processes. */
   default void refreshSenders() throws IOException {}

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * machine that opened a connection knows both of its ends: the listener by its port, and the
  * initiator by the {@link SenderIdentities identity} of its socket. So that machine drops the
  * packets of both directions, and copies the initiator's identity to a connection mark to recognize
- * the replies.
+ * the replies. A fault names the {@link UndeclaredPorts undeclared ports} of each listener.
  */
 final class SharedAddressTopology implements Topology {
 
@@ -41,6 +45,10 @@ final class SharedAddressTopology implements Topology {
   private final SenderIdentities identities;
   private Map<Node, List<SenderIdentities.Match>> installedMatches = Map.of();
   private boolean matchesControlGroups;
+  private final UndeclaredPorts localPorts;
+
+  /** The undeclared ports that any fault has named. */
+  private final SortedSet<Integer> markedPorts = new TreeSet<>();
 
   /** The nodes whose servers the installed rules select. */
   private Set<String> identifiedNodes = Set.of();
@@ -57,6 +65,9 @@ final class SharedAddressTopology implements Topology {
     this.firstGroupId = firstGroupId;
     this.filter = filter;
     identities = new SenderIdentities(stateDirectory);
+    localPorts =
+        new UndeclaredPorts(
+            (name, port) -> run.findNode(name).filter(node -> selectsPort(node, port)).isPresent());
   }
 
   /** Returns why processes cannot be given group IDs, if they cannot. */
@@ -96,10 +107,25 @@ final class SharedAddressTopology implements Topology {
   @Override
   public synchronized void refreshSenders(Map<String, NodeProcess> processesByNode)
       throws IOException {
+    localPorts.discardSearch();
     processesByNode.forEach(
         (name, process) ->
             process.findSender().ifPresent(server -> identities.observeIdentity(name, server)));
     updateMarkingRules();
+  }
+
+  @Override
+  public Map<String, SortedSet<Integer>> findUndeclaredPorts(
+      Map<String, NodeProcess> processesByNode) {
+    return localPorts.findPortsByNode(processesByNode);
+  }
+
+  @Override
+  public synchronized void addUndeclaredPorts(Collection<Integer> ports) throws IOException {
+    if (markedPorts.addAll(ports)) {
+      installedMatches = Map.of();
+      updateMarkingRules();
+    }
   }
 
   @Override
@@ -137,23 +163,43 @@ final class SharedAddressTopology implements Topology {
   private void installMarkingRules(
       Map<Node, List<SenderIdentities.Match>> matchesByNode, boolean useControlGroups)
       throws IOException {
-    String toAnyNode = formatPortMatch("dport") + formatAllPorts();
     List<String> rules = new ArrayList<>();
-    matchesByNode.forEach(
-        (node, matches) ->
-            matches.stream()
-                .filter(match -> useControlGroups || !match.usesControlGroup())
-                .forEach(
-                    match ->
-                        rules.add(
-                            toAnyNode
-                                + " "
-                                + match.expression()
-                                + " ct mark set "
-                                + (FIRST_NODE_MARK + node.index()))));
+    for (String condition : listInitiatorConditions()) {
+      matchesByNode.forEach(
+          (node, matches) ->
+              matches.stream()
+                  .filter(match -> useControlGroups || !match.usesControlGroup())
+                  .forEach(
+                      match ->
+                          rules.add(
+                              condition
+                                  + " "
+                                  + match.expression()
+                                  + " ct mark set "
+                                  + (FIRST_NODE_MARK + node.index()))));
+    }
     filter.replaceMarkingRules(rules);
     installedMatches = matchesByNode;
     matchesControlGroups = useControlGroups;
+  }
+
+  /**
+   * Returns the conditions under which a node's packet marks its connection. Each connection that a
+   * node opens is marked, because a later fault may name its port. Between two UDP listeners, both
+   * count as initiators.
+   */
+  private List<String> listInitiatorConditions() {
+    List<String> conditions = new ArrayList<>();
+    conditions.add(formatPortMatch("dport") + formatAllPorts());
+    conditions.add("ct direction original" + formatPortMatch("sport") + "!= " + formatAllPorts());
+    if (!markedPorts.isEmpty()) {
+      conditions.add("udp dport { " + joinPorts(markedPorts.stream()) + " }");
+    }
+    return conditions;
+  }
+
+  private static String joinPorts(Stream<?> ports) {
+    return ports.map(Object::toString).collect(Collectors.joining(", "));
   }
 
   @Override
@@ -162,7 +208,8 @@ final class SharedAddressTopology implements Topology {
   }
 
   @Override
-  public List<DropRule> createLinkRules(Link link) throws IOException {
+  public List<DropRule> createLinkRules(Link link, Map<String, SortedSet<Integer>> undeclaredPorts)
+      throws IOException {
     List<DropRule> rules = new ArrayList<>();
     if (canInitiate(link)) {
       for (String condition : listConnectionMatches(link.from(), "dport")) {
@@ -172,16 +219,18 @@ final class SharedAddressTopology implements Topology {
                 null,
                 run.resolveNodeHost(link.to()),
                 condition,
-                formatPorts(link.to())));
+                formatPorts(link.to(), undeclaredPorts)));
       }
     }
     if (canInitiate(link.reverse())) {
       // A packet to a node's port is the sender's to drop. Between the ports of two nodes, both
       // machines count as initiators, and would each apply a loss probability.
       String portMatch =
-          "th dport != "
-              + (link.to().equals(Link.CLIENTS) ? formatAllPorts() : formatPorts(link.to()))
-              + " ";
+          "th dport != { "
+              + (link.to().equals(Link.CLIENTS)
+                  ? formatAllPorts()
+                  : formatPorts(link.to(), undeclaredPorts))
+              + " } ";
       for (String condition : listConnectionMatches(link.to(), "sport")) {
         rules.add(
             new DropRule(
@@ -189,7 +238,7 @@ final class SharedAddressTopology implements Topology {
                 run.resolveNodeHost(link.from()),
                 null,
                 portMatch + condition,
-                formatPorts(link.from())));
+                formatPorts(link.from(), undeclaredPorts)));
       }
     }
     return rules;
@@ -217,9 +266,13 @@ final class SharedAddressTopology implements Topology {
     return formatRange(ports.getMin(), ports.getMax() + portCount - 1);
   }
 
-  private String formatPorts(String nodeName) throws IOException {
+  private String formatPorts(String nodeName, Map<String, SortedSet<Integer>> undeclaredPorts)
+      throws IOException {
     int port = run.getNode(nodeName).port();
-    return formatRange(port, port + portCount - 1);
+    return joinPorts(
+        Stream.concat(
+            Stream.of(formatRange(port, port + portCount - 1)),
+            Stream.ofNullable(undeclaredPorts.get(nodeName)).flatMap(Set::stream)));
   }
 
   private synchronized void requireOwnIdentity(String nodeName) throws IOException {

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 
 /**
  * How the packets of each local sender are told apart. A sender is a node name, a worker process
@@ -27,7 +29,19 @@ interface Topology {
   /** Returns the network namespace in which the rules select the packets of a local node. */
   Path resolveNamespace(String nodeName);
 
-  /** Returns whether the rules select the connections to {@code port} of {@code node}. */
+  /**
+   * Returns each local node's ports that the rules select only if a fault names them, after a
+   * search for new ones.
+   */
+  default Map<String, SortedSet<Integer>> findUndeclaredPorts(
+      Map<String, NodeProcess> processesByNode) {
+    return Map.of();
+  }
+
+  /** Makes the connections to {@code ports} identifiable, before a fault that names them. */
+  default void addUndeclaredPorts(Collection<Integer> ports) throws IOException {}
+
+  /** Returns whether the rules always select the connections to {@code port} of {@code node}. */
   default boolean selectsPort(Node node, int port) {
     return true;
   }
@@ -42,7 +56,8 @@ interface Topology {
   }
 
   /** Returns this agent's share of the rules that select the packets of {@code link}. */
-  List<DropRule> createLinkRules(Link link) throws IOException;
+  List<DropRule> createLinkRules(Link link, Map<String, SortedSet<Integer>> undeclaredPorts)
+      throws IOException;
 
   /** Returns the rules that cut a local worker process from {@code recorder}. */
   List<DropRule> createRecorderRules(String workerName, InetSocketAddress recorder);

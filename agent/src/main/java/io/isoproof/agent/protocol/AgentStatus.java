@@ -3,6 +3,8 @@ package io.isoproof.agent.protocol;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.os.CpuTimes;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +14,21 @@ import org.jspecify.annotations.Nullable;
  * @param activeFaults the faults that are applied, interrupted or stuck
  * @param machineCpuTimes null if the agent does not measure them
  * @param logMatches all that were found in the run
+ * @param undeclaredPorts on a fleet, each node's listening ports that its plugin does not declare
  */
 public record AgentStatus(
     List<ProcessStatus> processes,
     List<FaultStatus> activeFaults,
     long freeDiskBytes,
     @Nullable CpuTimes machineCpuTimes,
-    List<LogMatch> logMatches) {}
+    List<LogMatch> logMatches,
+    Map<String, SortedSet<Integer>> undeclaredPorts) {
+  public AgentStatus(
+      List<ProcessStatus> processes,
+      List<FaultStatus> activeFaults,
+      long freeDiskBytes,
+      @Nullable CpuTimes machineCpuTimes,
+      List<LogMatch> logMatches) {
+    this(processes, activeFaults, freeDiskBytes, machineCpuTimes, logMatches, Map.of());
+  }
+}

@@ -39,7 +39,7 @@ final class ActiveRun {
   record Attachment(CoordinatorLink link, long epoch, boolean resumesEndedRun) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveRun.class);
-  private static final Duration RULE_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration FAULT_WATCH_INTERVAL = Duration.ofMillis(500);
   private static final Duration ABORT_INTERVAL = Duration.ofMillis(500);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
@@ -62,7 +62,7 @@ final class ActiveRun {
   private final FaultStateMachine faults;
   private final ReadWriteLock lifetimeLock = new ReentrantReadWriteLock();
   private volatile long lastContactMillis;
-  private volatile long nextRuleCheckMillis = Long.MIN_VALUE;
+  private volatile long nextFaultWatchMillis = Long.MIN_VALUE;
   private volatile @Nullable List<FaultStatus> finalFaults;
 
   /** Whether the last coordinator that attached resumes the run. Guarded by this object. */
@@ -277,11 +277,12 @@ final class ActiveRun {
     }
   }
 
-  /** Reports the network faults whose rules a reload of the machine's firewall has removed. */
-  void checkRules() {
-    if (host.getClockMillis() >= nextRuleCheckMillis) {
-      nextRuleCheckMillis = host.getClockMillis() + RULE_CHECK_INTERVAL.toMillis();
-      if (faults.detectLostRules()) {
+  /** Reports the faults that have lost their effect, and the nodes' new ports. */
+  void watchFaults() {
+    if (host.getClockMillis() >= nextFaultWatchMillis) {
+      nextFaultWatchMillis = host.getClockMillis() + FAULT_WATCH_INTERVAL.toMillis();
+      boolean havePortsChanged = actuator.network().updateUndeclaredPorts();
+      if (faults.detectLostEffects() || havePortsChanged) {
         reportSender.requestReport();
       }
     }

@@ -103,7 +103,7 @@ public final class AgentService {
           findActiveRun().ifPresent(run -> run.superviseRun(settings.abandonTimeout()));
           endedRuns.retryWrite();
         },
-        () -> findActiveRun().ifPresent(ActiveRun::checkRules),
+        () -> findActiveRun().ifPresent(ActiveRun::watchFaults),
         () -> findActiveRun().ifPresent(ActiveRun::followLogs),
         () -> findActiveRun().ifPresent(ActiveRun::sendDueReport));
   }

@@ -6,6 +6,7 @@ import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.fault.FaultActuator;
 import io.isoproof.agent.fault.NetworkFaults;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -41,12 +42,14 @@ record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
   }
 
   @Override
-  public boolean hasLostRules(long faultId) {
-    boolean lost = network.hasLostRules(faultId);
-    if (lost) {
-      LOGGER.warn("Another program has removed the rules of fault {}", faultId);
-    }
-    return lost;
+  public Optional<String> findLostEffect(long faultId, Fault fault) {
+    Optional<String> cause =
+        switch (fault) {
+          case ProcessFault _ -> Optional.empty();
+          case NetworkFault _ -> network.findLostEffect(faultId);
+        };
+    cause.ifPresent(text -> LOGGER.info("Fault {} has no effect any more: {}", faultId, text));
+    return cause;
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,11 @@ class ConcurrentApplyTest {
                           == Thread.currentThread().threadId()))
           .isTrue();
       throw new IOException("not confirmed");
+    }
+
+    @Override
+    public Optional<String> findLostEffect(long faultId, Fault fault) {
+      return Optional.empty();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.isoproof.agent.fault.FaultStatus.State;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +55,43 @@ class FaultStateMachineTest {
 
     assertThat(machine.healFault(1, 7).confirmationMillis()).isEqualTo(LEASE_MILLIS + 300);
     assertThat(machine.healFault(1, 8).confirmationMillis()).isZero();
+  }
+
+  @Test
+  void lostEffectIsReportedOnceWithItsExtentAndRepeatedInTheReplyToTheHeal() throws IOException {
+    applyFault(1, 7);
+    assertThat(machine.detectLostEffects()).isFalse();
+    fake.clockMillis += 600;
+    fake.activeFaultIds.clear();
+
+    assertThat(machine.detectLostEffects()).isTrue();
+    fake.clockMillis += 300;
+
+    assertThat(machine.detectLostEffects()).isFalse();
+    assertThat(machine.getActiveFaults())
+        .containsExactly(new FaultStatus(7, State.INTERRUPTED, "it was resumed, after 0.6 s"));
+    assertThat(machine.healFault(1, 7).interruption()).isEqualTo("it was resumed, after 0.6 s");
+  }
+
+  @Test
+  void healDetectsAnEffectThatWasLostSinceTheLastCheck() throws IOException {
+    applyFault(1, 7);
+    fake.activeFaultIds.clear();
+
+    assertThat(machine.healFault(1, 7).interruption()).startsWith("it was resumed");
+  }
+
+  @Test
+  void healDuringACheckIsNoLostEffect() throws IOException {
+    applyFault(1, 7);
+    fake.duringWatch =
+        () -> {
+          fake.duringWatch = () -> {};
+          machine.healAllFaults("requested");
+        };
+
+    assertThat(machine.detectLostEffects()).isFalse();
+    assertThat(machine.healFault(1, 7).interruption()).isNull();
   }
 
   @Test
@@ -177,6 +215,7 @@ class FaultStateMachineTest {
     boolean diskFull;
     boolean confirmationFails;
     boolean undoFails;
+    Runnable duringWatch = () -> {};
 
     @Override
     public List<Entry> readEntries() {
@@ -199,6 +238,12 @@ class FaultStateMachineTest {
       clockMillis += confirmationMillis;
       failIf(confirmationFails, "not confirmed");
       return new Effect("applied", null);
+    }
+
+    @Override
+    public Optional<String> findLostEffect(long faultId, Fault fault) {
+      duringWatch.run();
+      return Optional.of("it was resumed").filter(_ -> !activeFaultIds.contains(faultId));
     }
 
     @Override

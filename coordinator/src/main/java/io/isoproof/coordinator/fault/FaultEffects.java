@@ -77,19 +77,21 @@ public interface FaultEffects {
    * @param state null if the request failed, in which case it may still take effect
    * @param confirmationMillis as in {@link FaultStatus}
    * @param missedTargets as in {@link FaultStatus}
+   * @param interruption as in {@link FaultStatus}
    */
   record Reply(
       FaultStatus.@Nullable State state,
       String detail,
       @Nullable String undoCommand,
       long confirmationMillis,
-      @Nullable String missedTargets) {
+      @Nullable String missedTargets,
+      @Nullable String interruption) {
     public Reply(
         FaultStatus.@Nullable State state,
         String detail,
         @Nullable String undoCommand,
         long confirmationMillis) {
-      this(state, detail, undoCommand, confirmationMillis, null);
+      this(state, detail, undoCommand, confirmationMillis, null, null);
     }
 
     public Reply(FaultStatus.@Nullable State state, String detail) {

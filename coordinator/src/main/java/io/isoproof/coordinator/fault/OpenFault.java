@@ -10,6 +10,7 @@ import io.isoproof.run.schedule.TargetRole;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -213,12 +214,7 @@ final class OpenFault {
     if (causesByAgent.isEmpty()) {
       return;
     }
-    causesByAgent.forEach(
-        (agent, cause) -> {
-          effectMillisByAgent.remove(agent);
-          applyProblems.merge(
-              agent, "ended it early, when " + cause, (first, next) -> first + "; " + next);
-        });
+    causesByAgent.forEach(this::addEarlyEnd);
     if (record.state() == FaultState.APPLIED) {
       logRecord(record.withDetail(describeApplyProblems()));
     }
@@ -226,6 +222,15 @@ final class OpenFault {
         || (effectMillisByAgent.isEmpty() && applyingAgents.isEmpty())) {
       startHealing();
     }
+  }
+
+  private void addEarlyEnd(String agent, String cause) {
+    effectMillisByAgent.remove(agent);
+    addProblem(agent, "ended it early, when " + cause);
+  }
+
+  private void addProblem(String agent, String problem) {
+    applyProblems.merge(agent, problem, (first, next) -> first + "; " + next);
   }
 
   /** Logs what is known about the fault's effect, unless that is already logged. */
@@ -350,8 +355,20 @@ final class OpenFault {
           reply -> {
             healingAgents.remove(agent);
             recordInjectionTime(agent, reply);
+            recordUnreportedInterruption(agent, reply);
             progress.recordReply(agent, reply);
           });
+    }
+  }
+
+  /** No report has shown it if it happened just before the heal, or while no coordinator ran. */
+  private void recordUnreportedInterruption(String agent, Reply healReply) {
+    String cause = healReply.interruption();
+    if (cause != null && !Objects.toString(formatApplyProblems(), "").contains(cause)) {
+      addEarlyEnd(agent, cause);
+      if (record.state() == FaultState.APPLIED && !mayHaveUnloggedEffect) {
+        record = record.withDetail(formatApplyProblems());
+      }
     }
   }
 
@@ -381,7 +398,7 @@ final class OpenFault {
         (agent, effect) -> {
           lateness.recordInheritedEffect(agent, effect.injectionMillis());
           if (effect.missedTargets() != null) {
-            applyProblems.put(agent, "missed " + effect.missedTargets());
+            addProblem(agent, "missed " + effect.missedTargets());
           }
         });
     record = lateness.createAppliedRecord(record, formatApplyProblems());

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -84,6 +85,7 @@ public final class AgentSession {
   private long openRequestMillis = Long.MIN_VALUE;
 
   private List<FaultStatus> faultsAtOpening = List.of();
+  private Map<String, SortedSet<Integer>> undeclaredPorts = Map.of();
   private List<FaultStatus> reportedFaults = List.of();
   private boolean refusesRun;
   private boolean followsOtherCoordinator;
@@ -226,6 +228,11 @@ public final class AgentSession {
             fault -> fault.faultId() == faultId && fault.state() == FaultStatus.State.INTERRUPTED)
         .map(FaultStatus::detail)
         .findFirst();
+  }
+
+  /** Returns the last known {@link AgentStatus#undeclaredPorts}. */
+  public Map<String, SortedSet<Integer>> getUndeclaredPorts() {
+    return undeclaredPorts;
   }
 
   private void placeRecorders(List<String> addresses) {
@@ -371,6 +378,7 @@ public final class AgentSession {
 
   private void updateStatus(AgentStatus status) {
     reportedFaults = status.activeFaults();
+    undeclaredPorts = status.undeclaredPorts();
     recordContact();
     startMillisByProcess
         .values()

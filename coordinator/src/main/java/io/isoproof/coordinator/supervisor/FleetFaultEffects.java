@@ -30,9 +30,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the fault log to the control stream and the agents. Owned by the event loop. */
 final class FleetFaultEffects implements FaultEffects {
@@ -234,6 +236,9 @@ final class FleetFaultEffects implements FaultEffects {
       context.host().crashProcess();
     }
     Fault part = requireNonNull(requireNonNull(partsByFaultId.get(fault.id())).get(agent));
+    if (part instanceof Fault.LinkFault linkFault) {
+      part = linkFault.withUndeclaredPorts(collectUndeclaredPorts(fault.specification()));
+    }
     boolean crashesAgent =
         role == TargetRole.AGENT && context.fleet().findReadyAgent(agent).isPresent();
     long requestMillis = getClockMillis();
@@ -252,6 +257,19 @@ final class FleetFaultEffects implements FaultEffects {
             onReply.accept(reply);
           }
         });
+  }
+
+  private Map<String, SortedSet<Integer>> collectUndeclaredPorts(FaultSpecification fault) {
+    Map<String, SortedSet<Integer>> portsByNode = new HashMap<>();
+    locateNodes(fault)
+        .forEach(
+            (node, agent) ->
+                context
+                    .fleet()
+                    .findAgent(agent)
+                    .map(session -> session.getUndeclaredPorts().get(node))
+                    .ifPresent(ports -> portsByNode.put(node, ports)));
+    return portsByNode;
   }
 
   /** Without a worker's clock, a predecessor's effect has no time on this pass over the plan. */
@@ -276,6 +294,10 @@ final class FleetFaultEffects implements FaultEffects {
     }
   }
 
+  private @Nullable String redactSecrets(@Nullable String text) {
+    return text == null ? null : context.database().redactSecrets(text);
+  }
+
   /** A fault whose only request to apply it was refused as not logged needs no heal. */
   private void sendRequest(
       String agentName, int faultId, AgentRequest<FaultStatus> request, Consumer<Reply> onReply) {
@@ -297,9 +319,8 @@ final class FleetFaultEffects implements FaultEffects {
                         context.database().redactSecrets(status.detail()),
                         status.undoCommand(),
                         status.confirmationMillis(),
-                        Optional.ofNullable(status.missedTargets())
-                            .map(context.database()::redactSecrets)
-                            .orElse(null))),
+                        redactSecrets(status.missedTargets()),
+                        redactSecrets(status.interruption()))),
             error ->
                 onReply.accept(
                     new Reply(

@@ -124,7 +124,8 @@ class FaultLogTest {
     effects
         .applyRequests
         .get("a")
-        .accept(new FaultEffects.Reply(FaultStatus.State.APPLIED, "", null, 0, "n2: it is down"));
+        .accept(
+            new FaultEffects.Reply(FaultStatus.State.APPLIED, "", null, 0, "n2: it is down", null));
 
     FaultRecord fault = effects.readLog().getLoggedFaults().getFirst();
     assertThat(fault.effective()).isTrue();

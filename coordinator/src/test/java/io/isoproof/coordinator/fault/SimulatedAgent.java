@@ -11,6 +11,7 @@ import io.isoproof.agent.fault.UndoLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -138,6 +139,11 @@ final class SimulatedAgent implements UndoLog, FaultActuator {
     presentFaults.add(faultId);
     injectFailure();
     return new Effect("applied", null);
+  }
+
+  @Override
+  public Optional<String> findLostEffect(long faultId, Fault fault) {
+    return Optional.empty();
   }
 
   @Override

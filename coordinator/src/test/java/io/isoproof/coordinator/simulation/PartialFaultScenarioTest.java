@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.fault.Fault;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.FaultRecord;
@@ -17,6 +18,9 @@ import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -217,8 +221,30 @@ class PartialFaultScenarioTest {
     List<String> affectedMachines = sampleAffectedMachines(15_500);
 
     assertThat(awaitFirstFault(RunOutcome.Kind.VALID).detail())
-        .isEqualTo("node-3: ended it early, when another program removed its rules");
+        .startsWith("node-3: ended it early, when another program removed its rules, after ");
     assertThat(affectedMachines).isEmpty();
+  }
+
+  @Test
+  void effectThatEndsJustBeforeTheHealIsReported() {
+    startClientsPartition();
+    scheduleAt(69_990, () -> run.getHost(fleet.getMachine("worker-1")).discardRules());
+
+    assertThat(awaitFirstFault(RunOutcome.Kind.VALID).detail())
+        .matches("worker-1: ended it early, when another program removed its rules, after .* s");
+  }
+
+  @Test
+  void partitionNamesTheUndeclaredPortsThatAnotherAgentHasReported() {
+    startClientsPartition();
+    Map<String, SortedSet<Integer>> ports = Map.of("n1", new TreeSet<>(List.of(8008)));
+    scheduleAt(5_000, () -> run.getHost(fleet.getMachine("node-1")).undeclaredPorts = ports);
+    List<Fault.NetworkFault> rules = new ArrayList<>();
+    scheduleAt(20_000, () -> rules.addAll(run.getHost(fleet.getMachine("worker-1")).listRules()));
+
+    awaitFirstFault(RunOutcome.Kind.VALID);
+
+    assertThat(rules).singleElement().extracting("undeclaredPorts").isEqualTo(ports);
   }
 
   @Test

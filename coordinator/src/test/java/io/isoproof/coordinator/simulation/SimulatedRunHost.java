@@ -22,14 +22,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** One run's directory and firewall rules on one machine. It outlives the agent's incarnations. */
 final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
-  private final SimulatedMachine machine;
+  Map<String, SortedSet<Integer>> undeclaredPorts = Map.of();
 
+  private final SimulatedMachine machine;
   private final SimulatedRun run;
   private final List<UndoLog.Entry> undoEntries = new ArrayList<>();
   private final Map<String, SimulatedProcessControl> controlsByName = new TreeMap<>();
@@ -81,7 +83,7 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
         && rulesByFaultId.values().stream()
             .anyMatch(
                 rule ->
-                    rule instanceof Fault.Partition(var links)
+                    rule instanceof Fault.Partition(var links, _)
                         && links.contains(new Link(from, to)));
   }
 
@@ -92,6 +94,10 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
                 rule ->
                     rule instanceof Fault.RecorderPartition(var names)
                         && names.contains(workerName));
+  }
+
+  List<Fault.NetworkFault> listRules() {
+    return List.copyOf(rulesByFaultId.values());
   }
 
   void discardRules() {
@@ -145,7 +151,8 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
         null,
         readRemainingLogs(Duration.ZERO).stream()
             .flatMap(status -> status.matches().stream())
-            .toList());
+            .toList(),
+        undeclaredPorts);
   }
 
   @Override
@@ -220,8 +227,9 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
   }
 
   @Override
-  public boolean hasLostRules(long faultId) {
-    return !rulesByFaultId.containsKey(faultId);
+  public Optional<String> findLostEffect(long faultId) {
+    return Optional.of("another program removed its rules")
+        .filter(_ -> !rulesByFaultId.containsKey(faultId));
   }
 
   @Override

@@ -27,6 +27,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +96,62 @@ class NetworkFaultTest {
       assertThat(agent.isAnswering("n3")).isFalse();
       agent.awaitNode("n2");
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void partitionCutsTheUndeclaredPortsOfItsNodes(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 3)) {
+      String host = agent.getNode("n1").host();
+      int firstPort = (int) agent.queryNode("n1", "listen");
+      int secondPort = (int) agent.queryNode("n2", "listen");
+      agent.queryNode("n1", "connect outbound %s %d".formatted(host, secondPort));
+      agent.queryNode("n2", "connect inbound %s %d".formatted(host, firstPort));
+      agent.queryNode("n3", "connect other %s %d".formatted(host, secondPort));
+      // The test has a network namespace of its own, so these ports are free.
+      agent.queryNode("n1", "bind-udp 1101");
+      agent.queryNode("n2", "bind-udp 1102");
+      String firstToSecond = "send-udp %s 1102 1".formatted(host);
+      String secondToFirst = "send-udp %s 1101 1".formatted(host);
+      agent.queryNode("n2", secondToFirst);
+      var expectedPorts = Map.of("n1", Set.of(firstPort, 1101), "n2", Set.of(secondPort, 1102));
+      waitUntil("the ports are reported", () -> getUndeclaredPorts(agent).equals(expectedPorts));
+
+      agent.applyFault(1, new Fault.Partition(List.of(N1_TO_N2), getUndeclaredPorts(agent)));
+
+      for (String label : List.of("inbound", "outbound")) {
+        agent.queryNode("n1", "write " + label);
+        verifyDelivery(agent, "n2", "n1", label);
+        assertThat(agent.queryNode("n2", "count " + label)).isZero();
+      }
+      verifyDelivery(agent, "n3", "n2", "other");
+      agent.queryNode("n1", firstToSecond);
+      agent.queryNode("n2", secondToFirst);
+      waitUntil("n1 hears n2", () -> agent.queryNode("n1", "count-udp") == 2);
+      assertThat(agent.queryNode("n2", "count-udp")).isZero();
+      assertThat(agent.healFault(1).interruption()).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void portThatAPartitionDoesNotNameInterruptsItAndPreventsTheNext(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 2)) {
+      Fault partition = new Fault.Partition(List.of(N1_TO_N2));
+      agent.applyFault(1, partition);
+
+      String problem = "n2 began to listen on port " + agent.queryNode("n2", "listen");
+
+      assertThat(agent.healFault(1).interruption()).startsWith(problem);
+      assertThat(agent.expectNoEffect(2, partition)).startsWith(problem);
+    }
+  }
+
+  private static Map<String, SortedSet<Integer>> getUndeclaredPorts(AgentFixture agent)
+      throws IOException {
+    return agent.call(new AgentRequest.GetStatus()).undeclaredPorts();
   }
 
   private static void verifyDelivery(AgentFixture agent, String from, String to, String label)

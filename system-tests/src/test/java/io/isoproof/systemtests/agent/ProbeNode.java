@@ -32,13 +32,19 @@ public final class ProbeNode {
     new ProcessBuilder("setsid", "cat").start();
     new ProcessBuilder("sleep", "600").start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> System.out.println("clean shutdown")));
-    try (var server =
+    acceptConnections(
         new ServerSocket(
-            Integer.parseInt(arguments[1]), 100, InetAddress.getAllByName(arguments[0])[0])) {
+            Integer.parseInt(arguments[1]), 100, InetAddress.getAllByName(arguments[0])[0]));
+  }
+
+  private static void acceptConnections(ServerSocket server) {
+    try (server) {
       while (true) {
         Socket socket = server.accept();
         Thread.startVirtualThread(() -> serveCommand(socket));
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -96,8 +102,15 @@ public final class ProbeNode {
         return 0;
       }
       case "bind-udp" -> {
-        datagramSocket = new DatagramSocket(socket.getLocalSocketAddress());
+        int port = words.length > 1 ? Integer.parseInt(words[1]) : socket.getLocalPort();
+        datagramSocket = new DatagramSocket(port, socket.getLocalAddress());
         Thread.startVirtualThread(ProbeNode::receiveDatagrams);
+        return 0;
+      }
+      case "listen" -> {
+        var server = new ServerSocket(0, 100, socket.getLocalAddress());
+        Thread.startVirtualThread(() -> acceptConnections(server));
+        return server.getLocalPort();
       }
       case "send-udp" -> {
         var target = new InetSocketAddress(words[1], Integer.parseInt(words[2]));
