@@ -77,8 +77,9 @@ public final class IsoproofProcess implements AutoCloseable {
     return process;
   }
 
+  /** Omits the line with which each JVM announces the options that bin/test has set. */
   public String readStandardError() {
-    return readFile(errorFile);
+    return readFile(errorFile).replaceAll("(?m)^Picked up JAVA_TOOL_OPTIONS: .*\n", "");
   }
 
   public Result awaitResult() throws InterruptedException {

@@ -257,9 +257,11 @@ class RootCoordinatorTest {
           Files.writeString(
               localPath,
               """
-              {"outcome": "%s", "run": {"id": "%s"}, "proof-files": {%s},
+              {"valid?": %s, "outcome": "%s", "reason": "", "statistics": {},
+               "run": {"id": "%s"}, "proof-files": {%s}, "rate": {},
                "duration": {}, "coverage": {"effective-fault-count-by-kind": {}}}"""
                   .formatted(
+                      getKind() == Kind.UNKNOWN ? "\"unknown\"" : !isInvalid,
                       Keywords.formatKeyword(getKind()),
                       runId,
                       isInvalid ? "\"proofs/G1a-1.json\": \"\"" : ""));
