@@ -16,7 +16,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,10 +30,6 @@ public final class Commands {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   public static final Duration DATABASE_COMMAND_TIMEOUT = Duration.ofMinutes(5);
-
-  /** Runs its arguments only once it has read a line, and so never if the agent dies before. */
-  private static final List<String> BARRIER_PREFIX =
-      List.of("sh", "-c", "read -r line && exec \"$@\"", "isoproof");
 
   private Commands() {}
 
@@ -119,36 +114,8 @@ public final class Commands {
     return output;
   }
 
-  /** Runs a database's command with its output in {@code logFile}, which a daemon may inherit. */
-  public static void runWithLog(
-      List<String> command, Path directory, Path logFile, Duration timeout) throws IOException {
-    awaitCommand(startWithLog(command, directory, logFile), logFile, timeout);
-  }
-
-  /**
-   * As {@link #runWithLog}. {@code onCreated} receives the returned tree before the command runs.
-   */
-  public static ProcessTree runAsTree(
-      List<String> command,
-      String marker,
-      Path directory,
-      Path logFile,
-      Consumer<ProcessTree> onCreated)
-      throws IOException {
-    List<String> prefix = concatenate(BARRIER_PREFIX, ProcessTree.createMarkerPrefix(marker));
-    Process process = startWithLog(concatenate(prefix, command), directory, logFile);
-    ProcessTree tree;
-    try (OutputStream input = process.getOutputStream()) {
-      tree = ProcessTree.identify(process.pid(), marker);
-      onCreated.accept(tree);
-      input.write('\n');
-    }
-    awaitCommand(process, logFile, DATABASE_COMMAND_TIMEOUT);
-    return tree;
-  }
-
-  /** The first step of {@link #runWithLog}. */
-  private static Process startWithLog(List<String> command, Path directory, Path logFile)
+  /** Starts a database's command with its output in {@code logFile}, which a daemon may inherit. */
+  public static Process startWithLog(List<String> command, Path directory, Path logFile)
       throws IOException {
     return new ProcessBuilder(concatenate(SUPERVISED_PREFIX, command))
         .directory(directory.toFile())
@@ -160,21 +127,28 @@ public final class Commands {
   /**
    * Closes the input of {@code process}, and fails unless it exits with 0 within {@code timeout}.
    */
-  private static void awaitCommand(Process process, Path logFile, Duration timeout)
+  public static void awaitCommand(Process process, Path logFile, Duration timeout)
       throws IOException {
     try {
       process.getOutputStream().close();
       if (!Polling.waitUntil(timeout, () -> !process.isAlive())) {
-        throw new IOException(
-            "A node command did not finish within %d s: see %s"
-                .formatted(timeout.toSeconds(), logFile));
+        throw createTimeoutError(timeout, logFile);
       }
-      if (process.exitValue() != 0) {
-        throw new IOException(
-            "A node command exited with code " + process.exitValue() + ": see " + logFile);
-      }
+      requireSuccess(process.exitValue(), logFile);
     } finally {
       destroyProcess(process);
+    }
+  }
+
+  public static IOException createTimeoutError(Duration timeout, Path logFile) {
+    return new IOException(
+        "A node command did not finish within %d s: see %s"
+            .formatted(timeout.toSeconds(), logFile));
+  }
+
+  public static void requireSuccess(int exitCode, Path logFile) throws IOException {
+    if (exitCode != 0) {
+      throw new IOException("A node command exited with code " + exitCode + ": see " + logFile);
     }
   }
 

@@ -63,9 +63,7 @@ public final class Heartbeat {
   /** Kills the process that {@code file} names, if it is alive, but none of its descendants. */
   public static void killWriter(Path file) throws IOException {
     if (Files.exists(file)) {
-      ProcessTree writer = DurableFiles.readJson(file, ProcessTree.class);
-      ProcessTree.killProcesses(
-          ProcessEntry.find(writer.pid()).filter(_ -> writer.isRootAlive()).stream().toList());
+      DurableFiles.readJson(file, ProcessTree.class).killRoot();
     }
   }
 

@@ -1,6 +1,8 @@
 package io.isoproof.agent.os;
 
 import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +10,8 @@ import java.util.List;
 /** Builds command lines that run {@code isoproof} with this JVM's runtime and class path. */
 public final class JavaCommand {
   private static final String MAIN_CLASS = "io.isoproof.cli.Main";
+  private static final String PROGRAM =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
   private static final List<String> INHERITED_PREFIXES =
       List.of("--", "-Disoproof.", "-Djava.io.tmpdir=");
 
@@ -19,7 +23,7 @@ public final class JavaCommand {
    */
   public static List<String> createCommand(List<String> javaOptions, List<String> arguments) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(PROGRAM);
     getJavaOptions().stream()
         .filter(option -> INHERITED_PREFIXES.stream().anyMatch(option::startsWith))
         .distinct()
@@ -28,6 +32,16 @@ public final class JavaCommand {
     command.addAll(javaOptions);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
     command.addAll(arguments);
+    return command;
+  }
+
+  /** Returns the command for {@code mainClass}, which needs only its own JAR and the JDK. */
+  public static List<String> createStandaloneCommand(
+      JvmRole role, Class<?> mainClass, String argument) {
+    URL location = mainClass.getProtectionDomain().getCodeSource().getLocation();
+    List<String> command = new ArrayList<>(List.of(PROGRAM, JvmRole.formatFileOption("common")));
+    command.addAll(role.listOptions("-cp", Path.of(URI.create(location.toString())).toString()));
+    command.addAll(List.of(mainClass.getName(), argument));
     return command;
   }
 

@@ -11,6 +11,7 @@ public enum JvmRole {
   COMMAND,
   COORDINATOR,
   LIVE_CHECKER,
+  MONITOR,
   RECORDER,
   SUPERVISOR,
   WORKER;
@@ -38,7 +39,7 @@ public enum JvmRole {
           List.of(
               "-Djdk.virtualThreadScheduler.parallelism="
                   + Math.min(4, Runtime.getRuntime().availableProcessors()));
-      case AGENT, COMMAND, COORDINATOR, LIVE_CHECKER, RECORDER, SUPERVISOR -> List.of();
+      case AGENT, COMMAND, COORDINATOR, LIVE_CHECKER, MONITOR, RECORDER, SUPERVISOR -> List.of();
     };
   }
 }

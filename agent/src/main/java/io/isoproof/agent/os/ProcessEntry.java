@@ -8,15 +8,14 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
-import java.time.Duration;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A snapshot of one process or thread, from the fields of proc_pid_stat(5). */
 @JsonAutoDetect(isGetterVisibility = JsonAutoDetect.Visibility.NONE)
@@ -31,8 +30,6 @@ public record ProcessEntry(
     long startTicks) {
   private static final File PROC = new File("/proc");
   private static final long MILLIS_PER_TICK = 10;
-  private static final Pattern LOCK_LIMITS = Pattern.compile("Max file locks +(\\S+) +(\\S+)");
-  private static final Pattern WAIT_FUNCTION = Pattern.compile("do_wait$|sigsuspend|sigtimedwait");
 
   /** Returns every live process. */
   public static List<ProcessEntry> readAll() {
@@ -48,21 +45,32 @@ public record ProcessEntry(
     return find(ProcessHandle.current().pid()).orElseThrow();
   }
 
-  /** Returns whether all {@code processes} exit before {@link System#nanoTime} is the deadline. */
-  public static boolean awaitExits(List<ProcessEntry> processes, long deadlineNanos)
-      throws IOException {
-    return Polling.waitUntil(
-        Duration.ofNanos(deadlineNanos - System.nanoTime()),
-        () -> processes.stream().noneMatch(ProcessEntry::isAlive));
-  }
-
   /** Returns whether this process, and not a later one with its ID, is alive now. */
   public boolean isAlive() {
-    return isAlive(pid, startTicks);
+    return find(pid).filter(this::isSameProcess).isPresent();
   }
 
-  static boolean isAlive(long pid, long startTicks) {
-    return find(pid).filter(entry -> entry.startTicks == startTicks).isPresent();
+  public boolean isSameProcess(@Nullable ProcessEntry other) {
+    return other != null && other.pid == pid && other.startTicks == startTicks;
+  }
+
+  /** Returns, for example, "4712 (redis-server)". */
+  public String formatIdAndName() {
+    return "%d (%s)".formatted(pid, readText(new File(PROC, pid + "/comm")).orElse("").strip());
+  }
+
+  public List<String> readArguments() {
+    return readText(new File(PROC, pid + "/cmdline")).stream()
+        .flatMap(Pattern.compile("\0")::splitAsStream)
+        .toList();
+  }
+
+  public boolean hasWorkingDirectory(Path directory) {
+    try {
+      return Files.isSameFile(new File(PROC, pid + "/cwd").toPath(), directory);
+    } catch (IOException _) {
+      return false; // The process has exited, or belongs to another user.
+    }
   }
 
   /** Returns whether the process has mapped a file whose path contains {@code name}. */
@@ -79,22 +87,6 @@ public record ProcessEntry(
       }
     }
     return false;
-  }
-
-  /** Returns whether a pipe connects the standard output of {@code writer} to this one's input. */
-  public boolean readsOutputOf(ProcessEntry writer) {
-    String input = readDescriptorLink("0");
-    return input.startsWith("pipe:") && input.equals(writer.readDescriptorLink("1"));
-  }
-
-  /** Returns whether {@code child} writes to a pipe of this process that it did not inherit. */
-  public boolean capturesOutputOf(ProcessEntry child) {
-    return Stream.of("1", "2")
-        .map(child::readDescriptorLink)
-        .filter(link -> link.startsWith("pipe:"))
-        .filter(
-            link -> !link.equals(readDescriptorLink("1")) && !link.equals(readDescriptorLink("2")))
-        .anyMatch(link -> hasOpenFile(Set.of(link)));
   }
 
   private String readDescriptorLink(String descriptor) {
@@ -120,45 +112,6 @@ public record ProcessEntry(
         .allMatch(thread -> "TtZ".indexOf(thread.state) >= 0);
   }
 
-  /** Returns whether the process has one thread, which waits only for a child or a signal. */
-  public boolean isWaitingForChild() {
-    return threadCount == 1
-        && WAIT_FUNCTION.matcher(readText(new File(PROC, pid + "/wchan")).orElse("")).find();
-  }
-
-  public boolean isTracerOf(ProcessEntry tracee) {
-    return tracee.readStatusField("TracerPid:").orElse(0L) == pid;
-  }
-
-  /** Returns whether the process has a handler for {@code signal}. */
-  public boolean catchesSignal(Signal signal) {
-    return hasMaskBit("SigCgt:", signal.getNumber() - 1);
-  }
-
-  public boolean ignoresSignal(Signal signal) {
-    return hasMaskBit("SigIgn:", signal.getNumber() - 1);
-  }
-
-  /** Returns whether {@code signal} was sent to the process, and has not been delivered. */
-  public boolean hasPendingSignal(Signal signal) {
-    return hasMaskBit("ShdPnd:", signal.getNumber() - 1);
-  }
-
-  /**
-   * Returns the code that a shell would report for this process, if it has exited and its parent
-   * has not yet reaped it.
-   */
-  public OptionalInt readZombieExitCode() {
-    String line = readText(new File(PROC, pid + "/stat")).orElse(null);
-    if (line == null || parseStat(line).state != 'Z' || parseStat(line).startTicks != startTicks) {
-      return OptionalInt.empty();
-    }
-    // Field 52 is the status of waitpid(2).
-    int status =
-        Integer.parseInt(line.substring(line.lastIndexOf(')') + 2).strip().split(" ", -1)[49]);
-    return OptionalInt.of(ExitCodeReader.decodeWaitStatus(status));
-  }
-
   public long readResidentBytes() {
     return readStatusField("VmRSS:").orElse(0L) * 1024;
   }
@@ -167,21 +120,13 @@ public record ProcessEntry(
     return readStatusField("Uid:");
   }
 
-  Optional<Long> readProcessGroupId() {
-    return readStatusField("NSpgid:");
-  }
-
   public Optional<Long> readGroupId() {
     return readStatusField("Gid:");
   }
 
   /** Returns whether the process has the effective capability {@code number} of capabilities(7). */
   public boolean hasCapability(int number) {
-    return hasMaskBit("CapEff:", number);
-  }
-
-  private boolean hasMaskBit(String label, int number) {
-    return readStatusText(label)
+    return readStatusText("CapEff:")
         .filter(mask -> ((Long.parseUnsignedLong(mask, 16) >>> number) & 1) == 1)
         .isPresent();
   }
@@ -239,11 +184,5 @@ public record ProcessEntry(
   /** Returns whether the process was started with {@code assignment} in its environment. */
   boolean hasEnvironmentEntry(String assignment) {
     return readText(new File(PROC, pid + "/environ")).orElse("").contains(assignment + "\0");
-  }
-
-  /** Returns the soft and the hard RLIMIT_LOCKS with a space between, or "" after the exit. */
-  String readFileLockLimits() {
-    Matcher limits = LOCK_LIMITS.matcher(readText(new File(PROC, pid + "/limits")).orElse(""));
-    return limits.find() ? limits.group(1) + " " + limits.group(2) : "";
   }
 }

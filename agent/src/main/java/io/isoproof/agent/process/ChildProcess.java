@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessTree;
-import io.isoproof.api.NodeCommand;
 import io.isoproof.transport.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -30,71 +29,27 @@ final class ChildProcess {
    */
   private static final String START_BARRIER = "read -r line && exec \"$@\"";
 
-  /**
-   * Sends a node's process ID to the agent, and then its output to the {@link ExitWatcher}'s log.
-   */
-  private static final String NODE_PROLOGUE = "echo $$; exec >&3 2>&3 3>&-; ";
-
   private final Process process;
   private final ProcessTree tree;
-  private final @Nullable ExitWatcher exitWatcher;
   private final @Nullable Object firstInput;
   private final Thread outputReader;
 
-  /**
-   * Creates the process, which waits for {@link #releaseBarrier}.
-   *
-   * @param exitCodeDirectory null unless the process is a node, which gets an {@link ExitWatcher}
-   */
-  ChildProcess(
-      NodeCommand.Foreground command,
-      LaunchPlan plan,
-      Path logFile,
-      @Nullable Path exitCodeDirectory,
-      Consumer<String> lineConsumer)
-      throws IOException {
+  /** Creates the process, which waits for {@link #releaseBarrier}. */
+  ChildProcess(LaunchPlan plan, Path logFile, Consumer<String> lineConsumer) throws IOException {
     firstInput = plan.firstInput();
     String marker = UUID.randomUUID().toString();
     Redirect log = Redirect.appendTo(logFile.toFile());
+    List<String> prefix =
+        Commands.concatenate(
+            Commands.SUPERVISED_PREFIX, List.of("sh", "-c", START_BARRIER, "isoproof"));
     ProcessBuilder builder =
-        new ProcessBuilder().directory(plan.workingDirectory().toFile()).redirectError(log);
-    builder.environment().putAll(command.environment());
-    if (exitCodeDirectory == null) {
-      process =
-          builder
-              .command(
-                  Commands.concatenate(
-                      ProcessTree.createMarkerPrefix(marker),
-                      prependScript(START_BARRIER, command)))
-              .redirectOutput(firstInput == null ? log : Redirect.PIPE)
-              .start();
-      tree = ProcessTree.identify(process.pid(), marker);
-      exitWatcher = null;
-    } else {
-      // The watcher lacks the marker, so that it is no member of the tree, and no fault hits it.
-      Path codeFile = exitCodeDirectory.resolve(marker);
-      ExitWatcher.wrapCommand(
-          builder,
-          Commands.concatenate(
-              ProcessTree.createMarkerPrefix(marker),
-              prependScript(NODE_PROLOGUE + START_BARRIER, command)),
-          codeFile);
-      process = builder.start();
-      String pid = process.inputReader(UTF_8).readLine();
-      if (pid == null) {
-        throw new IOException("The node's exit watcher did not start. Read " + logFile);
-      }
-      tree = ProcessTree.identify(Long.parseLong(pid), marker);
-      exitWatcher =
-          new ExitWatcher(ProcessTree.identify(process.pid(), marker), codeFile.toString());
-    }
+        new ProcessBuilder(Commands.concatenate(prefix, plan.command()))
+            .redirectError(log)
+            .redirectOutput(firstInput == null ? log : Redirect.PIPE);
+    builder.environment().put(ProcessTree.MARKER_VARIABLE, marker);
+    process = builder.start();
+    tree = ProcessTree.identify(process.pid(), marker);
     outputReader = Thread.ofPlatform().daemon().start(() -> relayOutput(lineConsumer));
-  }
-
-  private static List<String> prependScript(String script, NodeCommand.Foreground command) {
-    return Commands.concatenate(
-        Commands.concatenate(Commands.SUPERVISED_PREFIX, List.of("sh", "-c", script, "isoproof")),
-        command.arguments());
   }
 
   private void relayOutput(Consumer<String> lineConsumer) {
@@ -107,10 +62,6 @@ final class ChildProcess {
 
   ProcessTree getTree() {
     return tree;
-  }
-
-  @Nullable ExitWatcher getExitWatcher() {
-    return exitWatcher;
   }
 
   void releaseBarrier() throws IOException {

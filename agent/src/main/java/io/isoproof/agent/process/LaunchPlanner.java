@@ -14,7 +14,6 @@ import io.isoproof.agent.protocol.AgentRequest.StartWorker;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
-import io.isoproof.api.NodeCommand;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.workload.SecretRedactor;
@@ -22,7 +21,6 @@ import io.isoproof.workload.WorkerConfiguration;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -56,9 +54,9 @@ final class LaunchPlanner {
     return Commands.quoteArguments(List.of("isoproof", "heal", configuration.directory()));
   }
 
-  LaunchPlan planLaunch(StartProcess request, boolean firstStart) throws IOException {
+  LaunchPlan planLaunch(StartProcess request) throws IOException {
     return switch (request) {
-      case StartNode node -> planNode(node.name(), firstStart);
+      case StartNode node -> throw new IOException(node.name() + " is no node of this run");
       case StartRecorder recorder -> planRecorder(recorder);
       case StartWorker worker -> planWorker(worker);
       case StartChecker checker ->
@@ -78,7 +76,7 @@ final class LaunchPlanner {
   }
 
   /** A plugin's exception may quote a secret, and is logged and sent to the coordinator. */
-  private LaunchPlan planNode(String name, boolean firstStart) throws IOException {
+  NodePlan planNode(String name, boolean firstStart) throws IOException {
     try {
       return nodePlanner.planNode(name, firstStart);
     } catch (IOException | RuntimeException e) {
@@ -99,11 +97,6 @@ final class LaunchPlanner {
 
   Optional<Node> findNode(String name) {
     return run.findNode(name);
-  }
-
-  /** Identifies a node among those of all runs and agents, wherever its directory is. */
-  String formatNodeId(String name) {
-    return String.join("/", run.runId(), configuration.name(), name);
   }
 
   NodeDirectory resolveNodeDirectory(String name) {
@@ -170,7 +163,6 @@ final class LaunchPlanner {
             configuration.javaOptions().getOrDefault(role, jvmRole.listOptions()));
     List<String> command =
         Commands.concatenate(prefix, JavaCommand.createCommand(javaOptions, arguments));
-    return new LaunchPlan(
-        new NodeCommand.Foreground(command), Path.of("").toAbsolutePath(), firstInput);
+    return new LaunchPlan(command, firstInput);
   }
 }

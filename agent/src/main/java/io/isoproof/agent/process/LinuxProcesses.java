@@ -4,21 +4,24 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.log.LogFollower;
+import io.isoproof.agent.monitor.ExitFile;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessTree;
+import io.isoproof.agent.process.LinuxProcess.StoredInstance;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
+import io.isoproof.api.Node;
 import io.isoproof.transport.Protocol;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -32,7 +35,6 @@ public final class LinuxProcesses {
 
   private final RunDirectory runDirectory;
   private final Path stateDirectory;
-  private final PluginSettings settings;
   private final Network network;
   private final ClockOffsets clockOffsets;
   private final PendingRedactions pendingRedactions;
@@ -44,7 +46,6 @@ public final class LinuxProcesses {
 
   public LinuxProcesses(AgentConfiguration configuration, PluginSettings settings, Network network)
       throws IOException {
-    this.settings = settings;
     this.network = network;
     runDirectory = configuration.resolveRunDirectory(settings.getPublicAssignment().runId());
     stateDirectory = runDirectory.resolveAgentState(configuration.name());
@@ -68,88 +69,59 @@ public final class LinuxProcesses {
     planner = new LaunchPlanner(configuration, settings, network, nodePlanner);
   }
 
-  public List<String> listInterruptedStarts() throws IOException {
+  private List<ExitFile> listExitFiles() throws IOException {
     return DurableFiles.listDirectory(stateDirectory.resolve(RECORD_DIRECTORY)).stream()
-        .map(file -> file.getFileName().toString())
-        .filter(fileName -> fileName.endsWith(LinuxProcess.START_FILE_SUFFIX))
-        .map(fileName -> fileName.substring(0, fileName.lastIndexOf('.')))
+        .filter(file -> file.toString().endsWith(LinuxNode.EXIT_FILE_SUFFIX))
+        .map(ExitFile::new)
+        .toList();
+  }
+
+  private static String parseNodeName(ExitFile file) {
+    return LinuxNode.parseNodeName(String.valueOf(file.path().getFileName()));
+  }
+
+  public List<String> listInterruptedStarts() throws IOException {
+    return listExitFiles().stream()
+        .filter(file -> LinuxNode.findInterruptedStart(file).isPresent())
+        .map(LinuxProcesses::parseNodeName)
         .toList();
   }
 
   public List<ProcessRecord> readRecords() throws IOException {
-    List<ProcessRecord> records = new ArrayList<>();
-    for (ObjectNode fields : readRecordFiles(stateDirectory, ObjectNode.class)) {
-      records.add(
-          ProcessRecordUpgrade.parseRecord(
-              fields, settings.getPublicAssignment().recorderAddresses()));
-    }
-    return records;
+    return readRecordFiles(stateDirectory, ProcessRecord.class);
   }
 
   /**
    * Kills what earlier agent incarnations started without a record, and returns the names of the
-   * nodes among it. Also kills the recorders of other releases.
+   * nodes among it. A service that is still starting is left to be adopted.
    */
   public Set<String> killUnrecordedProcesses() throws IOException {
+    Set<ProcessTree> keptMonitors = new HashSet<>();
+    for (StoredInstance stored : readRecordFiles(stateDirectory, StoredInstance.class)) {
+      keptMonitors.add(stored.incarnation().monitor());
+    }
     preparations.killEarlierCommands();
-    killIncompatibleRecorders();
-    Set<String> names = killUnrecordedServices();
-    Path codeDirectory = stateDirectory.resolve(RECORD_DIRECTORY, "exit-codes");
-    if (!Files.exists(codeDirectory)) {
-      return names;
+    Map<NodeTree, String> fileNames =
+        MonitorProcess.findMonitors(stateDirectory.resolve(RECORD_DIRECTORY));
+    for (ExitFile file : listExitFiles()) {
+      LinuxNode.findInterruptedStart(file).ifPresent(start -> keptMonitors.add(start.getMonitor()));
+      // An outside manager's service has no monitor any more.
+      NodeTree.readLaunch(file)
+          .ifPresent(launch -> fileNames.put(launch, String.valueOf(file.path().getFileName())));
     }
-    List<String> recordedMarkers =
-        readRecordFiles(stateDirectory, LinuxProcess.StoredIncarnation.class).stream()
-            .map(stored -> stored.incarnation().tree().marker())
-            .toList();
-    for (var watched : ExitWatcher.findWatchedTrees(codeDirectory).entrySet()) {
-      if (!recordedMarkers.contains(watched.getValue().marker())
-          && isNodeDirectory(watched.getKey())) {
-        LOGGER.warn("Killing the node in {}, which is in no record", watched.getKey());
-        watched.getValue().kill();
-        names.add(String.valueOf(watched.getKey().getFileName()));
-      }
-    }
-    return names;
-  }
-
-  /** They would refuse every connection. Their restarts continue from their directories. */
-  private void killIncompatibleRecorders() throws IOException {
-    for (var stored : readRecordFiles(stateDirectory, LinuxProcess.StoredIncarnation.class)) {
-      Incarnation incarnation = stored.incarnation();
-      if (stored.request().role() == Role.RECORDER
-          && incarnation.protocolVersion() != Protocol.VERSION
-          && incarnation.tree().isRootAlive()) {
-        LOGGER.warn(
-            "Killing the recorder {}, which another Isoproof version has started",
-            stored.request().name());
-        incarnation.tree().kill();
-      }
-    }
-  }
-
-  /** A watcher's arguments keep a renamed run's former path, but its working directory moves. */
-  private boolean isNodeDirectory(Path directory) throws IOException {
-    Path expected = runDirectory.resolveNode(String.valueOf(directory.getFileName()));
-    return Files.exists(directory)
-        && Files.exists(expected)
-        && Files.isSameFile(directory, expected);
-  }
-
-  private Set<String> killUnrecordedServices() throws IOException {
     Set<String> names = new HashSet<>();
-    List<String> interruptedStarts = listInterruptedStarts();
-    for (Path directory :
-        DurableFiles.listDirectory(runDirectory.root().resolve(RunDirectory.NODES))) {
-      String name = String.valueOf(directory.getFileName());
-      if (!interruptedStarts.contains(name)
-          && new UnrecordedService(resolveRecordFile(name), planner.formatNodeId(name))
-              .killProcesses()) {
-        LOGGER.warn("Killed the service {}, which is in no record", name);
+    for (Map.Entry<NodeTree, String> entry : fileNames.entrySet()) {
+      if (!keptMonitors.contains(entry.getKey().getMonitor()) && entry.getKey().kill() > 0) {
+        String name = LinuxNode.parseNodeName(entry.getValue());
+        LOGGER.warn("Killed the node {}, which is in no record", name);
         names.add(name);
       }
     }
     return names;
+  }
+
+  public void killInitializationDaemons() throws IOException {
+    preparations.killDaemons();
   }
 
   private Path resolveRecordFile(String name) {
@@ -164,7 +136,7 @@ public final class LinuxProcesses {
    * Returns the process ID of a running node of the agent whose state is in {@code stateDirectory}.
    */
   public static Optional<Long> findLiveNode(Path stateDirectory) throws IOException {
-    return readRecordFiles(stateDirectory, LinuxProcess.StoredIncarnation.class).stream()
+    return readRecordFiles(stateDirectory, StoredInstance.class).stream()
         .filter(stored -> stored.request().role() == Role.NODE)
         .map(stored -> stored.incarnation().tree())
         .filter(ProcessTree::isRootAlive)
@@ -177,6 +149,12 @@ public final class LinuxProcesses {
     List<T> records = new ArrayList<>();
     for (Path file : DurableFiles.listDirectory(stateDirectory.resolve(RECORD_DIRECTORY))) {
       if (file.toString().endsWith(".json")) {
+        int version = DurableFiles.readJson(file, ObjectNode.class).path("protocolVersion").asInt();
+        if (version != Protocol.VERSION) {
+          throw new IOException(
+              "Another release of Isoproof wrote %s. Run 'isoproof heal' with the release that started the run"
+                  .formatted(file));
+        }
         records.add(DurableFiles.readJson(file, type));
       }
     }
@@ -185,21 +163,21 @@ public final class LinuxProcesses {
 
   public ProcessControl openProcess(String name, Consumer<String> lineConsumer) throws IOException {
     RunDirectory.checkName("name", name);
-    LinuxProcess process = createProcess(name, lineConsumer);
-    planner.findNode(name).ifPresent(node -> network.registerNode(node, process));
+    var context =
+        new LinuxProcess.Context(
+            name,
+            planner,
+            clockOffsets,
+            usageSampler,
+            resolveRecordFile(name),
+            runDirectory.resolveLog(name));
+    Node node = planner.findNode(name).orElse(null);
+    if (node == null) {
+      return new HarnessProcess(context, lineConsumer);
+    }
+    LinuxNode process = new LinuxNode(context, node.port());
+    network.registerNode(node, process);
     return process;
-  }
-
-  private LinuxProcess createProcess(String name, Consumer<String> lineConsumer)
-      throws IOException {
-    return new LinuxProcess(
-        name,
-        planner,
-        clockOffsets,
-        usageSampler,
-        resolveRecordFile(name),
-        runDirectory.resolveLog(name),
-        lineConsumer);
   }
 
   public ProcessStatus describeAgent() {

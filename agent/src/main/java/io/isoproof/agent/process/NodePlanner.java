@@ -8,7 +8,7 @@ import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.os.Polling;
-import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.os.Signal;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
@@ -19,7 +19,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +26,11 @@ import org.slf4j.LoggerFactory;
 /** Wraps a plugin's node commands in the node's network, user and clock. Thread-safe. */
 final class NodePlanner {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodePlanner.class);
+
+  /** A stop is clean if its signal ends the process, so none of these reports a program error. */
+  private static final List<Signal> STOP_SIGNALS =
+      List.of(
+          Signal.HUP, Signal.INT, Signal.QUIT, Signal.KILL, Signal.USR1, Signal.USR2, Signal.TERM);
 
   private final AgentConfiguration configuration;
   private final PluginSettings settings;
@@ -56,19 +60,23 @@ final class NodePlanner {
   }
 
   /** Prepares the node's directory, initializing it if {@code firstStart}, and returns the plan. */
-  LaunchPlan planNode(String name, boolean firstStart) throws IOException {
+  NodePlan planNode(String name, boolean firstStart) throws IOException {
     Node node = settings.getPublicAssignment().getNode(name);
     NodeLauncher launcher = settings.createLauncher(name);
     Path directory = runDirectory.resolveNode(name);
-    List<String> prefix = createCommandPrefix(node, launcher);
+    NodeUser user = NodeUser.selectUser(launcher, configuration);
+    List<String> prefix = Commands.concatenate(network.prepareNode(node), user.commandPrefix());
     logFiles.recordSecrets(name);
     logFollower.prepareStart(name, firstStart);
     if (firstStart) {
       DurableFiles.deleteRecursively(directory); // Left by an initialization that was interrupted.
       Files.createDirectories(directory);
+      if (launcher.getUserName().isPresent()) {
+        user.verifyAccess(launcher.getUserName().get(), directory);
+      }
       for (List<String> command :
           launcher.getInitializationCommands(toClusterNode(node), directory)) {
-        assignOwner(directory, launcher);
+        user.assignOwner(directory);
         preparations.runCommand(name, Commands.concatenate(prefix, command));
       }
     }
@@ -79,11 +87,11 @@ final class NodePlanner {
             ? launcher.prepareStart(toClusterNode(node), directory, true)
             : DatabaseHandles.callLauncher(
                 "prepareStart", () -> launcher.prepareStart(toClusterNode(node), directory, false));
-    assignOwner(directory, launcher);
+    user.assignOwner(directory);
     if (!(command instanceof NodeCommand.Service service)) {
       requireFreePort(node);
     } else if (firstStart) {
-      if (isPortInUse(node)) {
+      if (isPortInUse(node) && !service.stopCommand().isEmpty()) {
         // The service may have run since its installation, or since an earlier run.
         preparations.runCommand(name, Commands.concatenate(prefix, service.stopCommand()));
         Polling.waitUntil(settings.getStopTimeout(name), () -> !isPortInUse(node));
@@ -93,7 +101,26 @@ final class NodePlanner {
         preparations.runCommand(name, Commands.concatenate(prefix, service.wipeCommand()));
       }
     }
-    return new LaunchPlan(prependArguments(addClockPrefix(name, prefix), command), directory, null);
+    Signal stopSignal =
+        parseStopSignal(
+            command instanceof NodeCommand.Foreground foreground
+                ? foreground.stopSignal()
+                : launcher.getServiceStopSignal());
+    return new NodePlan(
+        prependArguments(addClockPrefix(name, prefix), command),
+        stopSignal,
+        launcher.isSupervisor());
+  }
+
+  private static Signal parseStopSignal(String name) throws IOException {
+    return STOP_SIGNALS.stream()
+        .filter(signal -> signal.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new RequestFailedException(
+                    RequestFailedException.Reason.INVALID_DECLARATION,
+                    "the stop signal must be one of %s, but is %s".formatted(STOP_SIGNALS, name)));
   }
 
   String redactSecrets(String text) {
@@ -131,18 +158,10 @@ final class NodePlanner {
       case NodeCommand.Service(var start, var stop, var processId, var wipe) ->
           new NodeCommand.Service(
               Commands.concatenate(prefix, start),
-              Commands.concatenate(prefix, stop),
+              stop.isEmpty() ? stop : Commands.concatenate(prefix, stop),
               processId,
               wipe);
     };
-  }
-
-  private List<String> createCommandPrefix(Node node, NodeLauncher launcher) throws IOException {
-    List<String> prefix = new ArrayList<>(network.prepareNode(node));
-    if (mustLeaveRoot(launcher)) {
-      prefix.addAll(createUserPrefix());
-    }
-    return prefix;
   }
 
   private List<String> addClockPrefix(String name, List<String> prefix) {
@@ -154,31 +173,6 @@ final class NodePlanner {
       }
     }
     return prefix;
-  }
-
-  private static boolean mustLeaveRoot(NodeLauncher launcher) {
-    return launcher.requiresUnprivilegedUser()
-        && ProcessEntry.readCurrent().readUserId().orElseThrow() == 0;
-  }
-
-  private List<String> createUserPrefix() throws IOException {
-    if (configuration.ownerPid() != null) {
-      // A local run's files may be under /root. In this namespace the node has a nonzero user ID,
-      // yet remains their owner.
-      return List.of("unshare", "--user", "--map-user=65534", "--map-group=65534");
-    }
-    String user = configuration.nodeUser();
-    List<String> prefix = new ArrayList<>(List.of("setpriv", "--reuid=" + user, "--clear-groups"));
-    if (!configuration.firewall()) {
-      prefix.add("--regid=" + Commands.runCommand(List.of("id", "-g", user)));
-    }
-    return prefix;
-  }
-
-  private void assignOwner(Path directory, NodeLauncher launcher) throws IOException {
-    if (mustLeaveRoot(launcher) && configuration.ownerPid() == null) {
-      Commands.runCommand(List.of("chown", "-hR", configuration.nodeUser(), directory.toString()));
-    }
   }
 
   private Node toClusterNode(Node node) {

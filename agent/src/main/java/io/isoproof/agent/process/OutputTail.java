@@ -35,9 +35,8 @@ final class OutputTail {
     this.planner = planner;
   }
 
-  /** Call it before each launch. */
-  void skipExistingOutput() {
-    launchOffset = logFile.toFile().length();
+  void setLaunchOffset(long offset) {
+    launchOffset = offset;
   }
 
   String readText() {
@@ -72,8 +71,6 @@ final class OutputTail {
             .replace(PLACEHOLDER, Texts.takeSuffix(output, ProcessEvent.QUOTED_OUTPUT_LENGTH)),
         event.exitCode(),
         output,
-        event.portClosedMillis(),
-        event.previousExitMillis(),
         event.limitation());
   }
 

@@ -1,7 +1,7 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.os.ProcessEntry;
-import io.isoproof.agent.os.ProcessTree;
+import io.isoproof.agent.os.ProcessSet;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.ProcessStatus.State;
 import io.isoproof.agent.protocol.Role;
@@ -16,14 +16,14 @@ final class UsageSampler {
   private List<ProcessEntry> table = List.of();
   private long scanNanos;
 
-  synchronized ProcessStatus describeProcess(ProcessRecord process, ProcessTree tree) {
+  synchronized ProcessStatus describeProcess(ProcessRecord process, long pid, ProcessSet tree) {
     if (table.isEmpty() || System.nanoTime() - scanNanos > MAX_SCAN_AGE.toNanos()) {
       table = ProcessEntry.readAll();
       scanNanos = System.nanoTime();
     }
     List<ProcessEntry> members = process.expectsProcess() ? tree.findMembers(table) : List.of();
     return process.createStatus(
-        tree.pid(),
+        pid,
         members.stream()
             .mapToLong(member -> member.cpuMillis() + member.exitedChildrenCpuMillis())
             .sum(),

@@ -12,11 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param description a predicate whose subject is the process
  * @param exitCode 128 plus the number for a signal; null unless it is an exit with a known code
  * @param output the end of an exited process's output, from which a plugin tells the cause
- * @param portClosedMillis for {@link Kind#START_FAILED}, the time on the clock of {@code id} until
- *     which the incarnation is known not to have listened on the node's port. For a replaced
- *     server, {@code id} minus the time for which it listened
- * @param previousExitMillis for {@link Kind#START_FAILED}, the time on the clock of {@code id} from
- *     which no earlier incarnation has run
  * @param limitation for {@link Kind#READY}, a predicate that says which of the node's exits or exit
  *     codes cannot be judged; null if all can
  */
@@ -27,8 +22,6 @@ public record ProcessEvent(
     String description,
     @Nullable Integer exitCode,
     String output,
-    @Nullable Long portClosedMillis,
-    @Nullable Long previousExitMillis,
     @Nullable String limitation) {
 
   /** How much of the end of {@code output} an exit's {@code description} quotes. */
@@ -45,21 +38,19 @@ public record ProcessEvent(
     /** The main process exited without a request. A node's was ready. */
     EXITED,
     /**
-     * The main process of a node exited without a request, before it was ready. Or a restarted
-     * node's wrapper replaced its server before that, or a heal's start command left no server.
+     * The main process of a node exited without a request, before it was ready. Or the start
+     * command of a restarted service left no server.
      */
     START_FAILED,
-    /** The ready server of a node exited, and the wrapper around it did not. */
-    SERVER_EXITED,
     /** After a requested stop, the exit code was neither 0 nor 128 plus the stop signal. */
     STOP_FAILED,
     /** After a requested stop, the node outlived its plugin's stop timeout, and was killed. */
     STOP_TIMED_OUT,
-    /** The agent could not learn how a requested stop ended. */
+    /** An exit cannot be judged: its code is lost, or the main process is not the server. */
     STOP_UNOBSERVED;
 
     public boolean isUnrequestedExit() {
-      return this == EXITED || this == START_FAILED || this == SERVER_EXITED;
+      return this == EXITED || this == START_FAILED;
     }
   }
 }

@@ -6,9 +6,8 @@ import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The side effects on one named process. Each applies to its latest incarnation, with all of its
@@ -30,12 +29,16 @@ public interface ProcessControl {
     }
   }
 
-  /** What listens on a node's port, compared with the previous poll that found a listener. */
-  enum ListenerState {
-    ABSENT,
-    LISTENING,
-    /** The earlier server has exited, not cleanly as far as is known, and another one listens. */
-    REPLACED
+  /**
+   * Whether the main process of a ready node is as declared.
+   *
+   * @param violation why it is not, with the fix
+   * @param hasForeignServer whether a process outside the node owns its port
+   * @param limitation as in {@link io.isoproof.agent.protocol.ProcessEvent}
+   */
+  record MainProcessStatus(
+      @Nullable String violation, boolean hasForeignServer, @Nullable String limitation) {
+    public static final MainProcessStatus CONFIRMED = new MainProcessStatus(null, false, null);
   }
 
   /** The start of a service has failed, and has left no server. */
@@ -59,6 +62,12 @@ public interface ProcessControl {
   void launchProcess(StartProcess request, boolean firstStart, Runnable onCreated)
       throws IOException;
 
+  /** Begins the slow part of the next launch, while a fault keeps the process down. */
+  default void prepareRestart() {}
+
+  /** Undoes {@link #prepareRestart}. */
+  default void cancelRestart() throws IOException {}
+
   /** Makes a {@link #launchProcess} that waits for a start command fail. Never waits for it. */
   default void abortStart() throws IOException {}
 
@@ -74,52 +83,27 @@ public interface ProcessControl {
 
   boolean isAlive();
 
-  /**
-   * Notes that the node has passed a readiness check: its directory is now this run's, and the
-   * processes on its port are its server. Fails if those are not this incarnation's.
-   */
-  void markReady() throws IOException;
-
-  /** Returns whether the node runs, and nothing listens on its port. */
-  default boolean isPortClosed() {
-    return isAlive();
+  /** Call it when the node has passed a readiness check. */
+  default MainProcessStatus checkMainProcess() {
+    return MainProcessStatus.CONFIRMED;
   }
 
-  /** Returns a function that polls the port of the node's latest incarnation. */
-  default Supplier<ListenerState> watchListener() {
-    return () -> ListenerState.ABSENT;
+  /** Notes that the node has passed a readiness check, so that its directory is now this run's. */
+  void markReady() throws IOException;
+
+  /** Returns whether the node's monitor has been killed before the main process has exited. */
+  default boolean isMonitorKilled() {
+    return false;
   }
 
   /** Returns whether the node's directory is still the one of the last {@link #markReady}. */
   boolean hasRunDirectory();
-
-  /**
-   * Returns whether the server of the last {@link #markReady} has exited without the wrapper that
-   * started it. Call it periodically.
-   */
-  boolean pollServerExit();
 
   /** Returns whether the exited node was killed together with the harness, as in a reboot. */
   boolean hasDiedWithMachine() throws IOException;
 
   /** Returns whether the process exits within {@code timeout}. */
   boolean awaitExit(Duration timeout) throws IOException;
-
-  /**
-   * Continues an interrupted {@link #stopProcess} of a wrapped server, once that has exited.
-   * Returns empty, and sends no signal, unless it exits within {@code timeout} with a known code.
-   */
-  default Optional<StopResult> continueStop(Duration timeout) throws IOException {
-    return Optional.empty();
-  }
-
-  /**
-   * Returns whether a stop is clean only with a wrapped server's own exit code, which is lost if
-   * {@link #continueStop} has returned empty.
-   */
-  default boolean needsServerExitCode() {
-    return false;
-  }
 
   /** Returns whether this agent incarnation started the process, and so holds its pipes. */
   boolean hasPipes();
@@ -133,7 +117,10 @@ public interface ProcessControl {
   /** Returns how long the plugin lets a requested stop take. */
   Duration getStopTimeout();
 
-  /** Requests a clean exit, then kills what remains. */
+  /**
+   * Requests a clean exit, then kills what remains. For a node, a repeated call continues the same
+   * stop, also in a later agent incarnation.
+   */
   StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested) throws IOException;
 
   /** Returns the number of killed processes, after they have exited. */
@@ -153,7 +140,9 @@ public interface ProcessControl {
   /** Returns the shell command with which an operator can undo {@code fault} on this process. */
   String formatUndoCommand(ProcessFault fault);
 
-  /** Returns the code of the exited process, unless its parent has died or is a service manager. */
+  /**
+   * Returns the code of the exited process, unless its parent has died or is no part of the run.
+   */
   OptionalInt awaitExitCode() throws IOException;
 
   /** Returns the end of the latest incarnation's output, without secrets. */

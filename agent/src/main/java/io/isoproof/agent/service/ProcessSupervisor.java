@@ -108,6 +108,15 @@ final class ProcessSupervisor {
             });
   }
 
+  /** Call it once the nodes are stopped. A failure is logged. */
+  void killInitializationDaemons() {
+    try {
+      runHost.killInitializationDaemons();
+    } catch (IOException e) {
+      LOGGER.error("Cannot kill the daemons of an initialization: {}", e.getMessage());
+    }
+  }
+
   /** Kills the initialization and start commands that are running. Failures are logged. */
   void abortStarts() {
     try {
@@ -128,7 +137,6 @@ final class ProcessSupervisor {
   /** Records exits and restarts recorders. Returns whether any process needed that. */
   boolean superviseProcesses() {
     listProcesses().forEach(SupervisedProcess::retryRecordWrite);
-    listProcesses().forEach(SupervisedProcess::pollPort);
     List<SupervisedProcess> exited =
         listProcesses().stream().filter(SupervisedProcess::needsSupervision).toList();
     for (SupervisedProcess process : exited) {

@@ -40,8 +40,8 @@ public interface RunHost {
   }
 
   /**
-   * Kills the initialization commands of earlier agent incarnations, the recorders of other
-   * releases, and the nodes whose record could not be written. Returns the names of those nodes.
+   * Kills the initialization commands of earlier agent incarnations, and the nodes whose record
+   * could not be written. Returns the names of those nodes.
    */
   default Set<String> killUnrecordedProcesses() throws IOException {
     return Set.of();
@@ -51,6 +51,9 @@ public interface RunHost {
    * Makes each {@link ProcessControl#launchProcess} that waits for an initialization command fail.
    */
   default void abortInitializations() throws IOException {}
+
+  /** Kills the processes that initialization commands have left running. */
+  default void killInitializationDaemons() throws IOException {}
 
   /**
    * Returns the control of process {@code name}, attached to the incarnation of its stored record.

@@ -6,9 +6,9 @@ import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessEvent.Kind;
 import io.isoproof.agent.protocol.ProcessStatus.State;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.service.ProcessControl.MainProcessStatus;
 import io.isoproof.agent.service.ProcessControl.ServerMissingException;
 import io.isoproof.agent.service.ProcessControl.StopResult;
-import io.isoproof.agent.service.ReplacementObserver.Replacement;
 import io.isoproof.history.Texts;
 import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
@@ -26,9 +26,6 @@ import org.slf4j.LoggerFactory;
  * Thread-safe: transitions are synchronized, and reading the state never waits for one.
  */
 final class SupervisedProcess {
-  /** The {@code id} and {@code portClosedMillis} of a {@link ProcessEvent}. */
-  private record EventTime(long millis, long portClosedMillis) {}
-
   private static final Logger LOGGER = LoggerFactory.getLogger(SupervisedProcess.class);
   private static final Duration STARTUP_OBSERVATION = Duration.ofMillis(200);
   private static final Duration ORPHAN_TIMEOUT = Duration.ofSeconds(5);
@@ -40,19 +37,9 @@ final class SupervisedProcess {
   private final Runnable onEvent;
   private volatile @Nullable ProcessRecord current;
   private volatile long lastLaunchMillis;
-  private volatile PortObserver portObserver;
-
-  /** Is active from a node's restart until its readiness. */
-  private volatile ReplacementObserver replacementObserver = ReplacementObserver.createInactive();
 
   /** Whether the last write of the record failed. */
   private volatile boolean storedRecordIsStale;
-
-  /** When all processes of the latest incarnation had exited, or null if that is not known. */
-  private @Nullable Long exitMillis;
-
-  /** No incarnation before the latest one has run since this time. */
-  private long previousExitMillis;
 
   private long lastEventId = Long.MIN_VALUE;
 
@@ -62,6 +49,9 @@ final class SupervisedProcess {
   /** Whether each transition must first await a start command of an earlier agent incarnation. */
   private volatile boolean startInterrupted;
 
+  /** Whether the main process of a node that has never been ready has left a daemon behind. */
+  private boolean hasUndeclaredDaemon;
+
   /** {@code onEvent} is run after each new journal entry. */
   SupervisedProcess(
       String name, ProcessControl control, LongSupplier clockMillis, Runnable onEvent) {
@@ -69,10 +59,8 @@ final class SupervisedProcess {
     this.control = control;
     this.clockMillis = clockMillis;
     this.onEvent = onEvent;
-    previousExitMillis = clockMillis.getAsLong();
     startInterrupted = control.hasInterruptedStart();
     lastLaunchMillis = clockMillis.getAsLong() - MIN_RESTART_INTERVAL.toMillis();
-    portObserver = new PortObserver(clockMillis, control::isPortClosed);
   }
 
   /**
@@ -112,6 +100,8 @@ final class SupervisedProcess {
                   findRecord()
                       .map(ProcessRecord::withNewIncarnation)
                       .orElseGet(() -> ProcessRecord.createFirst(new StartNode(name)))));
+    } catch (ServerMissingException _) {
+      recordMissingServer();
     } catch (IOException e) {
       LOGGER.error("Cannot complete the start of {}: {}", name, e.toString());
     } finally {
@@ -140,6 +130,11 @@ final class SupervisedProcess {
         return;
       }
     }
+    if (hasUndeclaredDaemon) {
+      throw new RequestFailedException(
+          RequestFailedException.Reason.INVALID_DECLARATION,
+          "start-command returned before the node was ready, and left processes running. Start the server in the foreground with exec, or set pid-command");
+    }
     if (hasLostData(request)) {
       throw new RequestFailedException(
           RequestFailedException.Reason.DATA_LOST, "its directory is not this run's");
@@ -158,31 +153,22 @@ final class SupervisedProcess {
 
   private void launchProcess(ProcessRecord launched) throws IOException {
     lastLaunchMillis = clockMillis.getAsLong();
-    previousExitMillis = exitMillis == null ? lastLaunchMillis : exitMillis;
-    exitMillis = null;
-    control.launchProcess(
-        launched.request(),
-        current == null,
-        () -> {
-          portObserver = new PortObserver(clockMillis, control::isPortClosed);
-          if (launched.request() instanceof StartNode node && node.hasData()) {
-            replacementObserver = new ReplacementObserver(clockMillis, control.watchListener());
-          }
-          updateRecord(launched.withReadiness(false));
-        });
+    try {
+      control.launchProcess(
+          launched.request(), current == null, () -> updateRecord(launched.withReadiness(false)));
+    } catch (ServerMissingException e) {
+      recordMissingServer();
+      throw e;
+    }
   }
 
-  /** Call it periodically. Never waits for a transition. */
-  void pollPort() {
-    ProcessRecord process = getRecord();
-    if (process.request() instanceof StartNode node
-        && node.hasData()
-        && process.expectsProcess()
-        && !process.ready()
-        && !startInterrupted) {
-      portObserver.pollPort();
-      replacementObserver.pollIfDue();
-    }
+  /** A service's first start has no record, and its failure is only the request's. */
+  private void recordMissingServer() {
+    findRecord().ifPresent(process -> recordExit(process, Kind.START_FAILED, OptionalInt.empty()));
+  }
+
+  private static boolean hasBeenReady(ProcessRecord process) {
+    return process.request() instanceof StartNode node && node.hasData();
   }
 
   private long getMillisSinceLaunch() {
@@ -191,16 +177,26 @@ final class SupervisedProcess {
 
   /** Journals that the node's incarnation {@code pid} is ready, unless that has ended. */
   synchronized void markReady(long pid) throws IOException {
-    replacementObserver.pollListener();
     detectExit();
     ProcessRecord process = getRecord();
-    if (process.state() == State.RUNNING && control.describeProcess(process).pid() == pid) {
-      control.markReady();
-      replacementObserver = ReplacementObserver.createInactive();
-      ProcessRecord ready =
-          process.withReadiness(true).withRequest(new StartNode(process.request().name(), true));
-      updateRecord(addEvent(ready, Kind.READY, "is ready"));
+    if (process.state() != State.RUNNING || control.describeProcess(process).pid() != pid) {
+      return;
     }
+    MainProcessStatus status = control.checkMainProcess();
+    if (status.violation() != null) {
+      if (!hasBeenReady(process)) {
+        throw new RequestFailedException(
+            RequestFailedException.Reason.INVALID_DECLARATION, status.violation());
+      }
+      if (status.hasForeignServer()) {
+        throw new IOException(status.violation()); // Another server has passed the check.
+      }
+      process =
+          addEvent(process, Kind.STOP_UNOBSERVED, "was restarted, and then " + status.violation());
+    }
+    control.markReady();
+    ProcessRecord ready = process.withReadiness(true).withRequest(new StartNode(name, true));
+    updateRecord(addEvent(ready, Kind.READY, "is ready", null, "", status.limitation()));
   }
 
   /** The next write of the record omits the event. Until then, a restart reports it again. */
@@ -209,11 +205,7 @@ final class SupervisedProcess {
   }
 
   private ProcessRecord addEvent(ProcessRecord process, Kind kind, String description) {
-    return addEvent(process, kind, description, null, "", readEventTime());
-  }
-
-  private EventTime readEventTime() {
-    return new EventTime(clockMillis.getAsLong(), portObserver.getClosedMillis());
+    return addEvent(process, kind, description, null, "", null);
   }
 
   private ProcessRecord addEvent(
@@ -222,22 +214,13 @@ final class SupervisedProcess {
       String description,
       @Nullable Integer exitCode,
       String output,
-      EventTime time) {
+      @Nullable String limitation) {
     if (kind != Kind.EXITED && !process.describesNode()) {
       return process;
     }
-    lastEventId = Math.max(lastEventId + 1, time.millis());
+    lastEventId = Math.max(lastEventId + 1, clockMillis.getAsLong());
     return process.withEvent(
-        new ProcessEvent(
-            lastEventId,
-            !adopting,
-            kind,
-            description,
-            exitCode,
-            output,
-            kind == Kind.START_FAILED ? time.portClosedMillis() : null,
-            kind == Kind.START_FAILED ? previousExitMillis : null,
-            null));
+        new ProcessEvent(lastEventId, !adopting, kind, description, exitCode, output, limitation));
   }
 
   /** Changes the state even if the disk is full, because healing and sealing must go on. */
@@ -285,6 +268,7 @@ final class SupervisedProcess {
     if (getRecord().describesNode()) {
       detectExit();
     }
+    control.cancelRestart();
     completeInterruptedStop(timeout);
     ProcessRecord process = getRecord();
     if (process.state() != State.STOPPED) {
@@ -300,45 +284,21 @@ final class SupervisedProcess {
     }
   }
 
-  /**
-   * Records the result of a stop that an error or the agent's restart interrupted. The node may be
-   * in its shutdown, so it gets a second request only after {@code timeout}.
-   */
+  /** Records the result of a stop that an error or the agent's restart interrupted. */
   private void completeInterruptedStop(Duration timeout) throws IOException {
-    if (!getRecord().stopPending()) {
-      return;
+    if (getRecord().stopPending()) {
+      recordStopResult(control.stopProcess(Role.NODE, timeout, () -> {}), timeout);
     }
-    long startMillis = clockMillis.getAsLong();
-    Optional<StopResult> continued = control.continueStop(timeout);
-    if (continued.isPresent()) {
-      recordStopResult(continued.get(), timeout);
-      return;
-    }
-    if (control.isAlive()) {
-      control.resumeProcess(); // The stop may have suspended a wrapper.
-    }
-    boolean exited = control.awaitExit(timeout.minusMillis(clockMillis.getAsLong() - startMillis));
-    StopResult result = control.stopProcess(Role.NODE, timeout, () -> {});
-    recordStopResult(
-        new StopResult(
-            result.timedOut(),
-            result.abnormalExitCode(),
-            result.unobserved() || !exited || control.needsServerExitCode()),
-        timeout);
   }
 
   /** Journals a failed stop, and describes any. Only the plugin's own timeout can be exceeded. */
   private String recordStopResult(StopResult result, Duration timeout) {
-    exitMillis = clockMillis.getAsLong();
     ProcessRecord process = getRecord().withStopPending(false);
-    if (result.timedOut()) {
-      String description =
-          "was killed, because it did not stop within %s s".formatted(timeout.toMillis() / 1000.0);
-      updateRecord(
-          timeout.compareTo(control.getStopTimeout()) >= 0
-              ? addEvent(process, Kind.STOP_TIMED_OUT, description)
-              : process);
-      return description;
+    String timeoutDescription =
+        "was killed, because it did not stop within %s s".formatted(timeout.toMillis() / 1000.0);
+    if (result.timedOut() && timeout.compareTo(control.getStopTimeout()) >= 0) {
+      updateRecord(addEvent(process, Kind.STOP_TIMED_OUT, timeoutDescription));
+      return timeoutDescription;
     }
     if (result.abnormalExitCode().isPresent()) {
       recordExit(process, Kind.STOP_FAILED, result.abnormalExitCode());
@@ -350,7 +310,7 @@ final class SupervisedProcess {
       return description;
     }
     updateRecord(process);
-    return "stopped cleanly";
+    return result.timedOut() ? timeoutDescription : "stopped cleanly";
   }
 
   /**
@@ -361,8 +321,7 @@ final class SupervisedProcess {
       return false;
     }
     return hasExited(getRecord())
-        || hasServerExited(getRecord())
-        || hasReplacedServer()
+        || hasLostMonitor(getRecord())
         || isOverdueOrphan()
         || isRestartedByAgent(getRecord());
   }
@@ -379,24 +338,8 @@ final class SupervisedProcess {
     return process.expectsProcess() && !control.isAlive();
   }
 
-  /** A process that listens before the node is ready may be only a step of its start. */
-  private boolean hasServerExited(ProcessRecord process) {
-    return process.state() == State.RUNNING && process.ready() && control.pollServerExit();
-  }
-
-  private boolean hasReplacedServer() {
-    return getRecord().expectsProcess() && replacementObserver.hasReplacement();
-  }
-
-  /** The event predates the later server's socket, so that no commit of that server counts. */
-  private void recordReplacement(Replacement replacement) {
-    long timeMillis = replacement.timeMillis();
-    recordExit(
-        getRecord(),
-        Kind.START_FAILED,
-        OptionalInt.empty(),
-        new EventTime(timeMillis, timeMillis - replacement.listeningMillis()));
-    previousExitMillis = timeMillis;
+  private boolean hasLostMonitor(ProcessRecord process) {
+    return process.expectsProcess() && control.isMonitorKilled();
   }
 
   private static boolean isRestartedByAgent(ProcessRecord process) {
@@ -417,25 +360,28 @@ final class SupervisedProcess {
 
   private void detectExit() throws IOException {
     completeInterruptedStart();
-    if (hasReplacedServer()) {
-      replacementObserver.takeReplacement().ifPresent(this::recordReplacement);
-    }
     ProcessRecord process = getRecord();
-    if (!hasExited(process)) {
-      // The wrapper is left running, because it may start the server again.
-      if (hasServerExited(process)) {
-        recordExit(process.withReadiness(false), Kind.SERVER_EXITED, OptionalInt.empty());
-      }
+    if (!hasExited(process) && !hasLostMonitor(process)) {
       return;
     }
-    control.killProcess(() -> {});
-    exitMillis = clockMillis.getAsLong();
-    OptionalInt exitCode = control.awaitExitCode();
-    if (process.usesPipes() && exitCode.orElse(-1) == 0) {
-      updateRecord(process.withState(State.STOPPED));
-    } else {
-      recordExit(process.withState(State.EXITED), classifyExit(process), exitCode);
+    int survivorCount = control.killProcess(() -> {});
+    if (hasLostMonitor(process)) {
+      ProcessRecord stopped =
+          addEvent(process.withState(State.STOPPED), Kind.STOPPED, "was killed by its agent");
+      updateRecord(
+          addEvent(
+              stopped, Kind.STOP_UNOBSERVED, "lost its monitor, which another process killed"));
+      return;
     }
+    OptionalInt exitCode = control.awaitExitCode();
+    boolean hasSucceeded = exitCode.orElse(-1) == 0;
+    if (process.usesPipes() && hasSucceeded) {
+      updateRecord(process.withState(State.STOPPED));
+      return;
+    }
+    hasUndeclaredDaemon =
+        process.describesNode() && !hasBeenReady(process) && hasSucceeded && survivorCount > 0;
+    recordExit(process.withState(State.EXITED), classifyExit(process), exitCode);
   }
 
   private static Kind classifyExit(ProcessRecord process) {
@@ -444,11 +390,6 @@ final class SupervisedProcess {
 
   /** Returns the exit's description. */
   private String recordExit(ProcessRecord process, Kind kind, OptionalInt exitCode) {
-    return recordExit(process, kind, exitCode, readEventTime());
-  }
-
-  private String recordExit(
-      ProcessRecord process, Kind kind, OptionalInt exitCode, EventTime time) {
     Integer code = exitCode.isPresent() ? exitCode.getAsInt() : null;
     String output = control.readLastOutput();
     String summary = code == null ? "exited" : "exited with code " + code;
@@ -462,7 +403,7 @@ final class SupervisedProcess {
                         Texts.takeSuffix(output, ProcessEvent.QUOTED_OUTPUT_LENGTH)));
     // A restarted agent may not have the secrets that are in the output.
     LOGGER.warn("{} {}", process.request().name(), summary);
-    updateRecord(addEvent(process, kind, description, code, output, time));
+    updateRecord(addEvent(process, kind, description, code, output, null));
     return description;
   }
 
@@ -471,7 +412,7 @@ final class SupervisedProcess {
       return describeOverlap();
     }
     String description = "killed " + formatProcessCount(control.killProcess(onSignalled));
-    exitMillis = clockMillis.getAsLong();
+    control.prepareRestart();
     return description;
   }
 
@@ -480,8 +421,9 @@ final class SupervisedProcess {
       return describeOverlap();
     }
     Duration timeout = control.getStopTimeout();
-    return recordStopResult(
-        control.stopProcess(getRecord().request().role(), timeout, onExitRequested), timeout);
+    StopResult result = control.stopProcess(getRecord().request().role(), timeout, onExitRequested);
+    control.prepareRestart();
+    return recordStopResult(result, timeout);
   }
 
   synchronized String applyPause(long faultId) throws IOException {
@@ -567,6 +509,7 @@ final class SupervisedProcess {
       String description =
           "was left stopped, because "
               + (restart ? "its directory is not this run's" : "its agent ended the run");
+      control.cancelRestart();
       enterStoppedState(description);
       return description;
     }
@@ -574,15 +517,7 @@ final class SupervisedProcess {
       updateRecord(process.withState(State.EXITED));
       return "ready to be replaced";
     }
-    try {
-      launchProcess(process);
-    } catch (ServerMissingException e) {
-      // The port was not polled during the start command.
-      long nowMillis = clockMillis.getAsLong();
-      recordExit(
-          process, Kind.START_FAILED, OptionalInt.empty(), new EventTime(nowMillis, nowMillis));
-      throw e;
-    }
+    launchProcess(process);
     if (control.awaitExit(STARTUP_OBSERVATION)) {
       throw new IOException(
           "it was restarted but "

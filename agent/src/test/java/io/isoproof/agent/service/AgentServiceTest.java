@@ -231,8 +231,7 @@ class AgentServiceTest {
     ProcessEvent exit = getNodeStatus().events().getLast();
     assertThat(exit)
         .isEqualTo(
-            new ProcessEvent(
-                1_000, true, Kind.EXITED, "exited with code 139", 139, "", null, null, null));
+            new ProcessEvent(1_000, true, Kind.EXITED, "exited with code 139", 139, "", null));
 
     service.handleRequest(openRun("first", 2), new AgentRequest.AcknowledgeEvent("n1", exit.id()));
     assertThat(listEventKinds()).containsExactly(Kind.READY);
@@ -249,17 +248,6 @@ class AgentServiceTest {
   void readinessOfAnEarlierIncarnationIsIgnored() throws IOException {
     service.handleRequest(link, new AgentRequest.MarkReady("n1", node.launchCount - 1));
     assertThat(listEventKinds()).isEmpty();
-  }
-
-  @Test
-  void exitOfAListenerCountsOnlyOnceTheNodeIsReady() throws IOException {
-    node.serverExited = true;
-    advanceClock(Duration.ofSeconds(1));
-    markReady();
-    node.serverExited = true;
-    advanceClock(Duration.ofSeconds(1));
-    advanceClock(Duration.ofSeconds(1));
-    assertThat(listEventKinds()).containsExactly(Kind.READY, Kind.SERVER_EXITED);
   }
 
   @Test

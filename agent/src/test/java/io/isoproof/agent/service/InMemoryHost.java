@@ -252,7 +252,6 @@ final class InMemoryHost implements AgentHost {
     boolean suspended;
     boolean poweredOff;
     boolean hasRunDirectory;
-    boolean serverExited;
     StopResult stopResult = new StopResult(false, OptionalInt.empty());
     boolean diskFull;
     int launchCount;
@@ -361,14 +360,8 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
-    public boolean pollServerExit() {
-      return serverExited;
-    }
-
-    @Override
     public void markReady() {
       hasRunDirectory = true;
-      serverExited = false;
     }
 
     @Override

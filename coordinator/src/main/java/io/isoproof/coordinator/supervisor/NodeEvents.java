@@ -17,22 +17,12 @@ final class NodeEvents {
     }
   }
 
-  /**
-   * Before the workload, a wrapper may run a temporary server to initialize its data. An agent
-   * notices that server's exit within this time.
-   */
-  private static final long SERVER_EXIT_DELAY_MILLIS = 1_500;
-
   private static final Pattern LINE_BREAK = Pattern.compile("\\s*\\R\\s*");
 
   private NodeEvents() {}
 
   static NodeTransition interpretEvent(
-      String node,
-      ProcessEvent event,
-      long elapsedMillis,
-      Optional<NodeState> previousState,
-      DatabaseAccess database) {
+      String node, ProcessEvent event, Optional<NodeState> previousState, DatabaseAccess database) {
     // A secret may span lines, so it is redacted before they are joined.
     String text = LINE_BREAK.matcher(database.redactSecrets(event.description())).replaceAll(" | ");
     int exitCode = requireNonNullElse(event.exitCode(), -1);
@@ -45,11 +35,6 @@ final class NodeEvents {
           case EXITED -> new NodeTransition(NodeState.EXITED, text, true);
           case START_FAILED ->
               new NodeTransition(NodeState.EXITED, "was starting and " + text, true);
-          case SERVER_EXITED ->
-              new NodeTransition(
-                  NodeState.EXITED,
-                  "has a server that " + text,
-                  elapsedMillis > SERVER_EXIT_DELAY_MILLIS);
           case STOP_FAILED ->
               new NodeTransition(stoppedState, "was asked to stop and " + text, true);
           case STOP_TIMED_OUT -> new NodeTransition(stoppedState, text, true);

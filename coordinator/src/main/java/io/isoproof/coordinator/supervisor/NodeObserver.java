@@ -219,7 +219,6 @@ final class NodeObserver {
         NodeEvents.interpretEvent(
             observation.node,
             event,
-            eventMillis,
             timeline.findObservedState(observation.node),
             context.database());
     NodeChanged change =

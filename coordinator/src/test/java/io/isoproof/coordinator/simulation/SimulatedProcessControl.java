@@ -155,9 +155,10 @@ final class SimulatedProcessControl implements ProcessControl {
 
   @Override
   public int killProcess(Runnable onSignalled) {
+    int count = process.isAlive() ? 1 : 0;
     process.killProcess();
     onSignalled.run();
-    return 1;
+    return count;
   }
 
   @Override
@@ -194,11 +195,6 @@ final class SimulatedProcessControl implements ProcessControl {
     return isChild || process instanceof SimulatedNode
         ? OptionalInt.of(process.getExitCode())
         : OptionalInt.empty();
-  }
-
-  @Override
-  public boolean pollServerExit() {
-    return false;
   }
 
   @Override

@@ -52,7 +52,7 @@ import java.util.stream.Stream;
 
 /** A real agent process, with the test thread as its coordinator. */
 final class AgentFixture implements ConnectionHandler, AutoCloseable {
-  /** Unique among concurrent tests, because the markers of services are derived from it. */
+  /** Unique among concurrent tests, because files in /dev/shm are named after it. */
   static final String RUN_ID = "run1_" + ProcessHandle.current().pid();
 
   static final Duration TIMEOUT = Duration.ofSeconds(60);

@@ -15,15 +15,14 @@ import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.os.ProcessSet;
 import io.isoproof.agent.os.ProcessTree;
-import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.systemtests.ExtendedTest;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -190,8 +189,8 @@ class AgentRecoveryTest {
 
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void agentRestartsOnlyARecorderOfAnEarlierRelease(
-      Environment environment, @TempDir Path directory) throws Exception {
+  void recordOfAnotherReleaseIsRefused(Environment environment, @TempDir Path directory)
+      throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 0)) {
       long recorderPid = agent.call(agent.createRecorderRequest()).pid();
       agent.killAgent();
@@ -204,13 +203,12 @@ class AgentRecoveryTest {
       agent.killAgent();
       Path recordFile = agent.resolveRunFile("agents/n1/processes/r1.json");
       ObjectNode record = DurableFiles.readJson(recordFile, ObjectNode.class);
-      record.withObject("/incarnation").remove("protocolVersion");
-      DurableFiles.writeJson(recordFile, record);
-      agent.startAgent();
-      agent.rejoinRun(1);
+      DurableFiles.writeJson(recordFile, record.deepCopy().without("protocolVersion"));
 
-      assertThat(recorder.isRootAlive()).isFalse();
-      waitUntil("the recorder restarts", () -> agent.getProcess("r1").pid() != recorderPid);
+      assertThatThrownBy(() -> AgentCleanup.cleanUp(agent.getAgentDirectory(), Map.of()))
+          .hasMessageContaining("with the release that started the run");
+      assertThat(recorder.isRootAlive()).isTrue();
+      DurableFiles.writeJson(recordFile, record);
     }
   }
 
@@ -318,44 +316,6 @@ class AgentRecoveryTest {
     verifyUnrecordedServerIsKilled(environment, directory, "service");
   }
 
-  @ExtendedTest
-  @ParameterizedTest
-  @EnumSource(names = "FLEET")
-  void cleanupStopsAManagedServiceThatIsInNoRecord(Environment environment, @TempDir Path directory)
-      throws Exception {
-    try (var agent = new AgentFixture(environment, directory, Map.of())) {
-      List<ProcessEntry> tree = restartWithoutRecord(agent, "managed-service");
-      try {
-        AgentCleanup.cleanUp(agent.getAgentDirectory(), Map.of());
-
-        assertThat(tree.getFirst().isAlive()).as("the service is running").isFalse();
-      } finally {
-        ProcessTree.killProcesses(tree);
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "FLEET")
-  void cleanupRunsNoStopCommandForAnotherListenerOnTheNodesPort(
-      Environment environment, @TempDir Path directory) throws Exception {
-    try (var agent = new AgentFixture(environment, directory, Map.of())) {
-      agent.startRun(RUN_ID, 1, Map.of("style", "service"));
-      agent.applyFault(1, new Fault.Crash(List.of("n1")));
-      agent.killAgent();
-      Process otherService = new ProcessBuilder("sleep", "600").start();
-      try (var _ = new ServerSocket(agent.getNode("n1").port())) {
-        // Like systemctl stop, the stop command now addresses a service that the run did not start.
-        Files.writeString(agent.resolveRunFile("nodes/n1/pid"), Long.toString(otherService.pid()));
-
-        AgentCleanup.cleanUp(agent.getAgentDirectory(), Map.of());
-      } finally {
-        otherService.destroyForcibly();
-      }
-      assertThat(otherService.waitFor()).isEqualTo(Signal.KILL.getExitCode());
-    }
-  }
-
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void cleanupOfARenamedRunStopsOnlyItsOwnService(Environment environment, @TempDir Path parent)
@@ -396,7 +356,7 @@ class AgentRecoveryTest {
         assertThat(cleansUpFirstRun ? secondTree : firstTree).allMatch(ProcessEntry::isAlive);
         assertThat(cleansUpFirstRun ? firstTree : secondTree).noneMatch(ProcessEntry::isAlive);
       } finally {
-        ProcessTree.killProcesses(firstTree);
+        ProcessSet.killProcesses(firstTree);
       }
     }
   }
@@ -431,7 +391,7 @@ class AgentRecoveryTest {
         assertThat(tree).noneMatch(ProcessEntry::isAlive);
         assertThat(lastEvent).contains("was killed");
       } finally {
-        ProcessTree.killProcesses(tree);
+        ProcessSet.killProcesses(tree);
       }
     }
   }
@@ -480,7 +440,7 @@ class AgentRecoveryTest {
       agent.startAgent(Redirect.to(agentLog.toFile()));
       agent.resumeRun(publicRun.withOptions(Map.of("password", "rotated")));
 
-      ProcessTree.killProcesses(agent.listTree("n1"));
+      ProcessSet.killProcesses(agent.listTree("n1"));
 
       waitUntil(
           "the exit is journaled",
@@ -501,7 +461,7 @@ class AgentRecoveryTest {
       agent.startRun(RUN_ID, 1, Map.of("password", "0nly-me"));
       List<ProcessEntry> tree = agent.listTree("n1");
       agent.killAgent();
-      ProcessTree.killProcesses(tree);
+      ProcessSet.killProcesses(tree);
       agent.startAgent();
       agent.rejoinRun(1);
 

@@ -7,14 +7,12 @@ import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
-import io.isoproof.agent.os.ExitCodeReader;
 import io.isoproof.agent.os.ProcessEntry;
-import io.isoproof.agent.os.ProcessTree;
+import io.isoproof.agent.os.ProcessSet;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessEvent.Kind;
@@ -27,16 +25,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an agent journals about real node processes, and which nodes it refuses to start. */
 @ExtendWith(EnvironmentExtension.class)
@@ -48,7 +43,7 @@ class NodeJournalTest {
   }
 
   private static void killProcess(long pid) throws IOException {
-    ProcessTree.killProcesses(List.of(ProcessEntry.find(pid).orElseThrow()));
+    ProcessSet.killProcesses(List.of(ProcessEntry.find(pid).orElseThrow()));
   }
 
   private static void restartAgent(AgentFixture agent) throws Exception {
@@ -61,8 +56,7 @@ class NodeJournalTest {
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void exitUnderAHungAgentKeepsItsCode(Environment environment, @TempDir Path directory)
       throws Exception {
-    try (AgentFixture agent = startWithWrapper(environment, directory, "SERVER; exit 139")) {
-      agent.startRun(RUN_ID, 1, Map.of());
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
       agent.markReady("n1");
       ProcessEntry root = agent.listTree("n1").getFirst();
       ProcessEntry server = findServer(agent);
@@ -73,7 +67,7 @@ class NodeJournalTest {
 
       assertThat(agent.listExits("n1"))
           .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
-          .containsExactly(tuple(Kind.EXITED, 139));
+          .containsExactly(tuple(Kind.EXITED, 137));
     }
   }
 
@@ -92,89 +86,6 @@ class NodeJournalTest {
       assertThat(agent.getProcess("n1").events())
           .extracting(ProcessEvent::kind)
           .containsExactly(Kind.READY, Kind.STOPPED);
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void exitOfAWrappedServerWithoutAnAgentIsFound(Environment environment, @TempDir Path directory)
-      throws Exception {
-    try (AgentFixture agent =
-        startWithWrapper(environment, directory, "while :; do SERVER; done")) {
-      agent.startRun(RUN_ID, 1, Map.of());
-      agent.markReady("n1");
-      ProcessEntry server = findServer(agent);
-      agent.killAgent();
-      killProcess(server.pid());
-      agent.awaitNode("n1");
-      restartAgent(agent);
-
-      waitUntil("the exit is journaled", () -> !agent.listExits("n1").isEmpty());
-      assertThat(agent.listExits("n1").getFirst().kind()).isEqualTo(Kind.SERVER_EXITED);
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void listenerThatExitsBeforeReadinessIsNoExit(Environment environment, @TempDir Path directory)
-      throws Exception {
-    try (AgentFixture agent = startWithWrapper(environment, directory, "SERVER; sleep 2; SERVER")) {
-      agent.startRun(RUN_ID, 1, Map.of());
-      Thread.sleep(Duration.ofSeconds(2)); // That listener outlasts many supervision rounds.
-      killProcess(findServer(agent).pid());
-      agent.awaitNode("n1");
-      agent.markReady("n1");
-
-      assertThat(agent.getProcess("n1").events())
-          .extracting(ProcessEvent::kind)
-          .containsExactly(Kind.READY);
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void restartedServerThatItsWrapperReplacesIsAFailedStart(
-      Environment environment, @TempDir Path directory) throws Exception {
-    try (AgentFixture agent =
-        startWithWrapper(environment, directory, "while :; do SERVER; done")) {
-      agent.startRun(RUN_ID, 1, Map.of());
-      agent.markReady("n1");
-      agent.applyFault(1, new Fault.Crash(N1));
-      agent.healFault(1);
-      agent.awaitNode("n1");
-      Thread.sleep(Duration.ofSeconds(2)); // That server outlasts many supervision rounds.
-      killProcess(findServer(agent).pid());
-      agent.awaitNode("n1");
-      agent.markReady("n1");
-
-      assertThat(agent.getProcess("n1").events())
-          .extracting(ProcessEvent::kind)
-          .containsExactly(Kind.READY, Kind.HELD, Kind.START_FAILED, Kind.READY);
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void temporaryServerThatStopsCleanlyIsNoFailedStart(
-      Environment environment, @TempDir Path directory) throws Exception {
-    assumeTrue(ExitCodeReader.isSupportedByKernel());
-    try (AgentFixture agent =
-        startWithWrapper(environment, directory, "while :; do SERVER; done")) {
-      agent.startRun(RUN_ID, 1, Map.of());
-      agent.markReady("n1");
-      agent.applyFault(1, new Fault.Crash(N1));
-      agent.healFault(1);
-      agent.awaitNode("n1");
-      Thread.sleep(Duration.ofSeconds(2)); // That server outlasts many supervision rounds.
-      ProcessHandle server = ProcessHandle.of(findServer(agent).pid()).orElseThrow();
-      server.destroy();
-      server.onExit().get();
-      agent.awaitNode("n1");
-      agent.markReady("n1");
-
-      assertThat(agent.getProcess("n1").events())
-          .extracting(ProcessEvent::kind)
-          .containsExactly(Kind.READY, Kind.HELD, Kind.READY);
     }
   }
 
@@ -205,13 +116,12 @@ class NodeJournalTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the port is not polled during a start command",
-      withExceptions = AssertionError.class)
-  void serverThatAStartCommandReplacesIsAFailedStart(@TempDir Path directory) throws Exception {
-    try (AgentFixture agent =
-        new AgentFixture(Environment.LOCAL_WITHOUT_ROOT_OR_NFT, directory, Map.of())) {
+  /** A limit: no process is the main one until the process ID command has printed it. */
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void serverThatAStartCommandReplacesIsNotJudged(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (AgentFixture agent = new AgentFixture(environment, directory, Map.of())) {
       agent.startRun(RUN_ID, 1, Map.of("style", "service"));
       agent.markReady("n1");
       agent.applyFault(1, new Fault.Crash(N1));
@@ -220,16 +130,15 @@ class NodeJournalTest {
       var heal = new FutureTask<>(() -> agent.call(new AgentRequest.HealFault(1)));
       Thread.ofPlatform().daemon().start(heal);
       agent.awaitNode("n1");
-      Thread.sleep(Duration.ofSeconds(1)); // That server outlasts several poll intervals.
       killProcess(findServer(agent).pid());
       Files.delete(holdFile);
       heal.get();
       agent.awaitNode("n1");
       agent.markReady("n1");
 
-      assertThat(agent.listExits("n1"))
+      assertThat(agent.getProcess("n1").events())
           .extracting(ProcessEvent::kind)
-          .containsExactly(Kind.START_FAILED);
+          .containsExactly(Kind.READY, Kind.HELD, Kind.READY);
     }
   }
 
@@ -237,9 +146,10 @@ class NodeJournalTest {
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void exitCodeOneAfterAStopRequestIsAFailure(Environment environment, @TempDir Path directory)
       throws Exception {
-    String wrapper = "trap : TERM; echo panicked; SERVER; exit 1";
+    String wrapper = "echo panicked; exec SERVER";
     try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
       agent.startRun(RUN_ID, 1, Map.of());
+      agent.queryNode("n1", "shutdown-code 1");
       agent.applyFault(1, new Fault.Restart(N1));
 
       ProcessEvent failure = agent.listExits("n1").getFirst();
@@ -267,9 +177,8 @@ class NodeJournalTest {
   @EnumSource(names = "FLEET")
   void terminatedAgentReportsHowItsNodeEnded(Environment environment, @TempDir Path directory)
       throws Exception {
-    try (AgentFixture agent =
-        startWithWrapper(environment, directory, "trap : TERM; SERVER; exit 101")) {
-      agent.startRun(RUN_ID, 1, Map.of());
+    try (AgentFixture agent = startCluster(environment, directory, 1)) {
+      agent.queryNode("n1", "shutdown-code 101");
       agent.terminateAgent();
 
       assertThat(agent.reports.stream().flatMap(report -> report.status().processes().stream()))
@@ -317,75 +226,12 @@ class NodeJournalTest {
     }
   }
 
-  private static List<ProcessEvent> listExitsOfRestart(
-      Environment environment, Path directory, String wrapper) throws Exception {
-    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
-      agent.startRun(RUN_ID, 1, Map.of());
-      agent.queryNode("n1", "shutdown-code 101");
-      agent.applyFault(1, new Fault.Restart(N1));
-      return agent.listExits("n1");
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void wrapperHasTimeToPassOnItsServersExitCode(Environment environment, @TempDir Path directory)
-      throws Exception {
-    assertThat(
-            listExitsOfRestart(
-                environment, directory, "SERVER; code=$?; sleep 0.3; exit $((code + 1))"))
-        .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
-        .containsExactly(tuple(Kind.STOP_FAILED, 102));
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void wrapperThatExitsWithZeroDoesNotHideAFailedStop(
-      Environment environment, @TempDir Path directory) throws Exception {
-    assertThat(listExitsOfRestart(environment, directory, "SERVER; sleep 0.3"))
-        .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
-        .containsExactly(tuple(Kind.STOP_FAILED, 101));
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void wrapperThatOutlivesItsServerDoesNotHideAFailedStop(
-      Environment environment, @TempDir Path directory) throws Exception {
-    assertThat(listExitsOfRestart(environment, directory, "SERVER; exec sleep 600"))
-        .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
-        .containsExactly(tuple(Kind.STOP_FAILED, 101));
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void cleanStopUnderAWrapperThatRestartsItsServerIsNoExit(
-      Environment environment, @TempDir Path directory) throws Exception {
-    try (AgentFixture agent =
-        startWithWrapper(environment, directory, "while :; do timeout 1h SERVER; done")) {
-      agent.startRun(RUN_ID, 1, Map.of());
-      agent.applyFault(1, new Fault.Restart(N1));
-      assertThat(agent.listExits("n1")).isEmpty();
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void nodeThatHasOutlivedItsExitWatcherStopsCleanly(
-      Environment environment, @TempDir Path directory) throws Exception {
-    assumeTrue(ExitCodeReader.isSupportedByKernel(), "this test needs Linux 6.15");
-    try (AgentFixture agent = startCluster(environment, directory, 1)) {
-      killProcess(findServer(agent).parentPid());
-      agent.applyFault(1, new Fault.Restart(N1));
-      assertThat(agent.listExits("n1")).isEmpty();
-    }
-  }
-
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void stopWhoseExitCodeCannotBeWrittenIsNotClean(Environment environment, @TempDir Path directory)
       throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
-      DurableFiles.deleteRecursively(agent.resolveRunFile("agents/n1/processes/exit-codes"));
+      Files.delete(agent.resolveRunFile("agents/n1/processes/n1.exits"));
       agent.applyFault(1, new Fault.Restart(N1));
       assertThat(agent.listExits("n1"))
           .extracting(ProcessEvent::kind)
@@ -409,86 +255,6 @@ class NodeJournalTest {
       assertThat(agent.listExits("n1")).extracting(ProcessEvent::exitCode).containsExactly(101);
     } finally {
       Commands.runCommand(List.of("umount", "--lazy", disk));
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void restartedAgentJournalsTheFailedStopOfARestart(
-      Environment environment, @TempDir Path directory) throws Exception {
-    String wrapper =
-        "trap : TERM; SERVER; touch stopping; until test -e finish; do sleep 0.1; done; exit 101";
-    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
-      agent.startRun(RUN_ID, 1, Map.of());
-      ProcessEntry root = agent.listTree("n1").getFirst();
-      agent.sendWithoutWaiting(
-          new AgentRequest.ApplyFault(1, new Fault.Restart(N1), AgentFixture.LONG_LEASE));
-      waitUntil(
-          "the stop has begun", () -> Files.exists(agent.resolveRunFile("nodes/n1/stopping")));
-      agent.killAgent();
-      Files.createFile(agent.resolveRunFile("nodes/n1/finish"));
-      waitUntil("the node has exited", () -> !root.isAlive());
-      restartAgent(agent);
-      assertThat(agent.listExits("n1"))
-          .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
-          .containsExactly(tuple(Kind.STOP_FAILED, 101));
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void restartedAgentJudgesTheServerUnderASuspendedWrapper(
-      Environment environment, @TempDir Path directory) throws Exception {
-    assertThat(listExitsOfInterruptedRestart(environment, directory, "SERVER; exit 0", 101))
-        .extracting(ProcessEvent::kind, ProcessEvent::exitCode)
-        .containsExactly(tuple(Kind.STOP_FAILED, 101));
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void restartedAgentCompletesACleanStopUnderASuspendedWrapper(
-      Environment environment, @TempDir Path directory) throws Exception {
-    assertThat(listExitsOfInterruptedRestart(environment, directory, "SERVER; exit 0", 0))
-        .isEmpty();
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void restartedAgentCompletesACleanStopUnderARestartLoop(
-      Environment environment, @TempDir Path directory) throws Exception {
-    assertThat(listExitsOfInterruptedRestart(environment, directory, "while :; do SERVER; done", 0))
-        .isEmpty();
-  }
-
-  /** The wrapper reads its server's output, so it keeps running and reaps the server. */
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void stopWhoseServerIsReapedWithoutAnAgentIsNotClean(
-      Environment environment, @TempDir Path directory) throws Exception {
-    assumeTrue(ExitCodeReader.isSupportedByKernel(), "this test needs Linux 6.15");
-    assertThat(
-            listExitsOfInterruptedRestart(environment, directory, "output=$(SERVER); exit 0", 101))
-        .extracting(ProcessEvent::kind)
-        .containsExactly(Kind.STOP_UNOBSERVED);
-  }
-
-  private static List<ProcessEvent> listExitsOfInterruptedRestart(
-      Environment environment, Path directory, String wrapper, int exitCode) throws Exception {
-    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
-      agent.startRun(RUN_ID, 1, Map.of());
-      agent.markReady("n1");
-      ProcessEntry server = findServer(agent);
-      agent.queryNode("n1", "shutdown-code-after-file " + exitCode);
-      agent.sendWithoutWaiting(
-          new AgentRequest.ApplyFault(1, new Fault.Restart(N1), AgentFixture.LONG_LEASE));
-      waitUntil(
-          "the stop has begun", () -> Files.exists(agent.resolveRunFile("nodes/n1/stopping")));
-      agent.killAgent();
-      Files.createFile(agent.resolveRunFile("nodes/n1/finish"));
-      waitUntil("the server has exited", () -> !server.isAlive());
-      restartAgent(agent);
-      agent.healFault(1); // Waits for the stop's result.
-      return agent.listExits("n1");
     }
   }
 }

@@ -8,6 +8,8 @@ import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,12 +42,10 @@ public final class ProbePlugin implements DatabasePlugin {
         PluginOption.ofChoice("stop-seconds", "The stop timeout", "20", "1"),
         PluginOption.ofSecret("password", "Passed on the command line"),
         PluginOption.ofChoice(
-            "style",
-            "How the node runs",
-            "foreground",
-            "service",
-            "managed-service",
-            "unprivileged"));
+            "style", "How the node runs", "foreground", "service", "scripted", "unprivileged"),
+        PluginOption.ofChoice("supervisor", "Whether the main process is one", "false", "true"),
+        PluginOption.ofChoice("stop-signal", "For a scripted node", "TERM", "INT", "STOP"),
+        PluginOption.ofChoice("run-as", "The nodes' user", "none", "nobody", "unknown-user"));
   }
 
   @Override
@@ -82,6 +82,45 @@ public final class ProbePlugin implements DatabasePlugin {
     }
 
     @Override
+    public Optional<String> getUserName() {
+      return Optional.of(cluster.getOption("run-as")).filter(name -> !name.equals("none"));
+    }
+
+    @Override
+    public boolean isSupervisor() {
+      return Boolean.parseBoolean(cluster.getOption("supervisor"));
+    }
+
+    @Override
+    public String getServiceStopSignal() {
+      return cluster.getOption("stop-signal");
+    }
+
+    /** Returns the command that a {@link ScriptedNode} has stored, or an empty list. */
+    private static List<String> readCommand(Node node, Path directory, String kind) {
+      Path file = directory.resolve("../../" + node.name() + "." + kind).normalize();
+      try {
+        return Files.exists(file)
+            ? List.of("bash", "--norc", "-c", Files.readString(file))
+            : List.of();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private NodeCommand readNodeCommand(Node node, Path directory) {
+      List<String> startCommand = readCommand(node, directory, "start");
+      List<String> pidCommand = readCommand(node, directory, "pid");
+      return pidCommand.isEmpty()
+          ? new NodeCommand.Foreground(startCommand, Map.of(), getServiceStopSignal())
+          : new NodeCommand.Service(
+              startCommand,
+              readCommand(node, directory, "stop"),
+              pidCommand,
+              readCommand(node, directory, "wipe"));
+    }
+
+    @Override
     public List<Path> getLogFiles(Node node, Path directory) {
       return List.of(directory.resolve("initializations"));
     }
@@ -90,6 +129,9 @@ public final class ProbePlugin implements DatabasePlugin {
     public NodeCommand prepareStart(Node node, Path directory, boolean firstStart) {
       if (Files.exists(directory.resolve("reject-password"))) {
         throw new IllegalStateException("rejected " + cluster.getOption("password"));
+      }
+      if (cluster.getOption("style").equals("scripted")) {
+        return readNodeCommand(node, directory);
       }
       if (requiresUnprivilegedUser()) {
         return new NodeCommand.Foreground(List.of("sleep", "600"));
@@ -107,11 +149,7 @@ public final class ProbePlugin implements DatabasePlugin {
                   node.host(),
                   Integer.toString(node.port()),
                   cluster.options().getOrDefault("password", "")));
-      if (cluster.getOption("style").equals("managed-service")) {
-        // As under a service manager, the server does not inherit the marker.
-        program = "env -u ISOPROOF_PROCESS prlimit --locks=unlimited: " + program;
-      }
-      if (cluster.getOption("style").endsWith("service")) {
+      if (cluster.getOption("style").equals("service")) {
         String launch = program + "  & echo $! > pid;  ";
         String retry = " && if test -e ../../retry; then " + launch + "fi";
         return new NodeCommand.Service(

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.os.ProcessEntry;
-import io.isoproof.agent.os.ProcessTree;
+import io.isoproof.agent.os.ProcessSet;
 import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
@@ -245,7 +245,7 @@ class ProcessFaultTest {
           .hasMessageContaining("exited with code 1");
 
       Optional<ProcessEntry> daemon = findProcess(agent.resolveRunFile("nodes/n1/pid"));
-      ProcessTree.killProcesses(daemon.stream().toList());
+      ProcessSet.killProcesses(daemon.stream().toList());
       assertThat(daemon).isEmpty();
     }
   }

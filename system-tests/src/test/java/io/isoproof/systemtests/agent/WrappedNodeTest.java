@@ -8,10 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.ProcessEntry;
-import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
 import java.io.IOException;
@@ -26,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Faults on nodes whose server is not the process that the agent started. */
+/** Faults on nodes whose start command does more than run the server. */
 @ExtendWith(EnvironmentExtension.class)
 class WrappedNodeTest {
   private static final List<String> N1 = List.of("n1");
@@ -81,93 +78,18 @@ class WrappedNodeTest {
 
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void faultsReachAServerThatAShellStartedWithoutExec(
-      Environment environment, @TempDir Path directory) throws Exception {
-    verifyFaultsReachServer(environment, directory, "SERVER; echo exited");
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void faultsReachAServerThatBecameADaemon(Environment environment, @TempDir Path directory)
-      throws Exception {
-    verifyFaultsReachServer(environment, directory, "setsid --fork SERVER; exec sleep 600");
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void exitOfAServerThatItsWrapperRestartsIsCounted(
-      Environment environment, @TempDir Path directory) throws Exception {
-    try (AgentFixture agent =
-        startWithWrapper(environment, directory, "while :; do timeout 1h SERVER; done")) {
-      agent.startRun(RUN_ID, 1, Map.of());
-      agent.markReady("n1");
-      ProcessTree.killProcesses(List.of(findServer(agent)));
-      waitUntil("the exit is counted", () -> !agent.listExits("n1").isEmpty());
-      assertThat(agent.getProcess("n1").state()).isEqualTo(ProcessStatus.State.RUNNING);
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void crashesDuringTheShutdownAndTheStartOfARestartAreCounted(
       Environment environment, @TempDir Path directory) throws Exception {
-    String wrapper = "trap : TERM; test -e started && exit 139; touch started; SERVER; exit 134";
+    String wrapper = "test -e started && exit 139; touch started; exec SERVER";
     try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
       agent.startRun(RUN_ID, 1, Map.of());
+      agent.queryNode("n1", "shutdown-code 134");
       assertThat(agent.applyFault(1, new Fault.Restart(N1)).detail())
           .contains("crashed during its shutdown");
       assertThat(agent.listExits("n1").getLast().exitCode()).isEqualTo(134);
       agent.call(new AgentRequest.HealFault(1));
       waitUntil("the second exit is counted", () -> agent.listExits("n1").size() > 1);
       assertThat(agent.listExits("n1").getLast().exitCode()).isEqualTo(139);
-    }
-  }
-
-  private static void verifyFaultsReachServer(
-      Environment environment, Path directory, String wrapper) throws Exception {
-    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
-      agent.startRun(RUN_ID, 1, Map.of());
-      ProcessEntry server = findServer(agent);
-      agent.applyFault(1, new Fault.Pause(N1));
-      assertThat(server.isSuspended()).isTrue();
-      agent.healFault(1);
-
-      assertThat(agent.applyFault(2, new Fault.Restart(N1)).detail()).contains("stopped cleanly");
-      assertThat(agent.resolveRunFile("logs/n1.log")).content().contains("clean shutdown");
-      agent.healFault(2);
-      agent.awaitNode("n1");
-
-      server = findServer(agent);
-      agent.applyFault(3, new Fault.Crash(N1));
-      assertThat(server.isAlive()).isFalse();
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
-  void faultsOnAWrapperWhoseServerIsUnrelatedHaveNoEffect(
-      Environment environment, @TempDir Path directory) throws Exception {
-    try (AgentFixture agent =
-        startWithWrapper(
-            environment,
-            directory,
-            "setsid --fork env -i prlimit --locks=unlimited SERVER; exec sleep 600")) {
-      agent.startRun(RUN_ID, 1, Map.of());
-      ProcessTree server = ProcessTree.identify(findServer(agent).pid(), "none");
-      try {
-        long faultId = 0;
-        for (Fault fault :
-            List.of(
-                new Fault.Pause(N1),
-                new Fault.Crash(N1),
-                new Fault.Restart(N1),
-                new Fault.ClockOffset(N1, 5_000))) {
-          assertThat(agent.expectNoEffect(++faultId, fault)).contains("outside the tree");
-        }
-        assertThat(agent.getProcess("n1").state()).isEqualTo(ProcessStatus.State.RUNNING);
-      } finally {
-        server.kill();
-      }
     }
   }
 
@@ -226,10 +148,6 @@ class WrappedNodeTest {
         C_SERVER);
   }
 
-  private static ProcessEntry findServer(AgentFixture agent) throws IOException {
-    return ProcessEntry.find(agent.queryNode("n1", "pid")).orElseThrow();
-  }
-
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void restartLetsAChildThatOutlivesTheServerFinishItsShutdown(
@@ -260,10 +178,8 @@ class WrappedNodeTest {
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void faultThatEndsDuringASlowStopHasNoEffect(Environment environment, @TempDir Path directory)
       throws Exception {
-    String wrapper =
-        "trap : TERM; SERVER; touch stopping; until test -e finish; do sleep 0.1; done";
-    try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
-      agent.startRun(RUN_ID, 1, Map.of());
+    try (AgentFixture agent = AgentFixture.startCluster(environment, directory, 1)) {
+      agent.queryNode("n1", "shutdown-code-after-file 0");
       agent.sendWithoutWaiting(
           new AgentRequest.ApplyFault(1, new Fault.Restart(N1), AgentFixture.LONG_LEASE));
       waitUntil(

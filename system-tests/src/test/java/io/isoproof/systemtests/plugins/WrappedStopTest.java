@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs a server under a shell that passes its exit code on only after a moment. */
+/** Runs a server whose start command also starts its storage engine. */
 @Requires(Prerequisite.REDIS)
 class WrappedStopTest {
   /** A proxy for Redis that exits with 101 on SIGTERM. */
@@ -46,7 +46,7 @@ class WrappedStopTest {
           start-command: >
             redis-server --port 0 --unixsocket redis.sock --appendonly yes --appendfsync always &
             until redis-cli -s redis.sock ping; do sleep 0.1; done;
-            /usr/bin/python3 "${TEST_DIRECTORY}/server.py"; code=$?; sleep 0.1; exit $code
+            exec /usr/bin/python3 "${TEST_DIRECTORY}/server.py"
         """);
 
     try (TestRun run =

@@ -1,0 +1,337 @@
+package io.isoproof.agent.process;
+
+import io.isoproof.agent.monitor.ExitFile;
+import io.isoproof.agent.monitor.ExitFile.Exit;
+import io.isoproof.agent.monitor.ExitFile.Field;
+import io.isoproof.agent.network.NodeProcess;
+import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.agent.os.ProcessTree;
+import io.isoproof.agent.os.Signal;
+import io.isoproof.agent.protocol.AgentRequest.StartProcess;
+import io.isoproof.agent.protocol.Role;
+import io.isoproof.api.NodeCommand;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The incarnations of a database node, each under its own monitor. */
+final class LinuxNode extends LinuxProcess implements NodeProcess {
+  /** Follows a node's name in that of its {@link ExitFile}. */
+  static final String EXIT_FILE_SUFFIX = ".exits";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinuxNode.class);
+
+  private final ExitFile exitFile;
+  private final PortOwners portOwners;
+  private volatile @Nullable NodeTree tree;
+
+  /** The monitor of the next launch, if it has been started in advance. */
+  private @Nullable MonitorProcess nextMonitor;
+
+  /** The launch of a service whose main process is not yet known. */
+  private volatile @Nullable NodeTree startingTree;
+
+  private volatile boolean startAborted;
+
+  /** Null until this agent incarnation has asked the plugin for it. */
+  private @Nullable List<String> stopCommand;
+
+  LinuxNode(Context context, int port) throws IOException {
+    super(context);
+    exitFile = new ExitFile(context.recordFile().resolveSibling(name + EXIT_FILE_SUFFIX));
+    portOwners = new PortOwners(port);
+    tree =
+        findInstance()
+            .map(
+                stored ->
+                    new NodeTree(Objects.requireNonNull(stored.monitor()), stored.tree(), exitFile))
+            .orElse(null);
+  }
+
+  static String parseNodeName(String exitFileName) {
+    return exitFileName.substring(0, exitFileName.length() - EXIT_FILE_SUFFIX.length());
+  }
+
+  /** Returns the launch in {@code file}, if it is a service's whose main process is not known. */
+  static Optional<NodeTree> findInterruptedStart(ExitFile file) {
+    return NodeTree.readLaunch(file)
+        .filter(launch -> launch.readValue(Field.IS_SERVICE) != 0 && launch.findMain().isEmpty());
+  }
+
+  @Override
+  NodeTree getProcesses() {
+    return Objects.requireNonNull(tree);
+  }
+
+  /** It is not stored, because after a rename of the run a stored path may be another run's. */
+  private Path resolveDirectory() {
+    return planner.resolveNodeDirectory(name).path();
+  }
+
+  @Override
+  public void prepareRestart() {
+    try {
+      nextMonitor = takeMonitor();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot start the next monitor of {}: {}", name, e.toString());
+    }
+  }
+
+  @Override
+  public void cancelRestart() throws IOException {
+    MonitorProcess monitor = nextMonitor;
+    nextMonitor = null;
+    if (monitor != null) {
+      monitor.discardMonitor();
+    }
+  }
+
+  private MonitorProcess takeMonitor() throws IOException {
+    MonitorProcess monitor = nextMonitor;
+    nextMonitor = null;
+    return monitor != null && monitor.getTree().getMonitor().isRootAlive()
+        ? monitor
+        : new MonitorProcess(exitFile, logFile);
+  }
+
+  @Override
+  public void launchProcess(StartProcess request, boolean firstStart, Runnable onCreated)
+      throws IOException {
+    MonitorProcess monitor = takeMonitor(); // It starts while the plugin prepares the node.
+    NodePlan plan;
+    try {
+      plan = planner.planNode(name, firstStart);
+    } catch (IOException | RuntimeException e) {
+      monitor.discardMonitor();
+      throw e;
+    }
+    NodeTree launch = monitor.getTree();
+    long outputOffset = logFile.toFile().length();
+    outputTail.setLaunchOffset(outputOffset);
+    launch.initializeFile(plan.command() instanceof NodeCommand.Service, outputOffset);
+    switch (plan.command()) {
+      case NodeCommand.Foreground command ->
+          publishLaunch(
+              launch,
+              monitor.startCommand(command.arguments(), command.environment(), resolveDirectory()),
+              plan,
+              outputOffset,
+              onCreated);
+      case NodeCommand.Service command -> {
+        monitor.startCommand(command.startCommand(), Map.of(), resolveDirectory());
+        publishLaunch(launch, awaitService(launch, command, plan), plan, outputOffset, onCreated);
+        planner.refreshSenders();
+      }
+    }
+  }
+
+  private void publishLaunch(
+      NodeTree launch, ProcessTree main, NodePlan plan, long outputOffset, Runnable onCreated) {
+    launch.setMain(main);
+    tree = launch;
+    stopCommand = getStopCommand(plan);
+    publishInstance(
+        new ProcessInstance(
+            main,
+            launch.getMonitor(),
+            plan.stopSignal(),
+            plan.command() instanceof NodeCommand.Service,
+            plan.supervisor(),
+            outputOffset),
+        onCreated);
+  }
+
+  private static List<String> getStopCommand(NodePlan plan) {
+    return plan.command() instanceof NodeCommand.Service service
+        ? service.stopCommand()
+        : List.of();
+  }
+
+  /** Returns the main process, or else stops whatever the start command has left. */
+  private ProcessTree awaitService(NodeTree launch, NodeCommand.Service command, NodePlan plan)
+      throws IOException {
+    startAborted = false;
+    startingTree = launch;
+    try {
+      launch.awaitCommand(logFile);
+      return new ProcessIdCommand(
+              name, command.processIdCommand(), resolveDirectory(), planner::redactSecrets)
+          .awaitMainProcess(launch);
+    } catch (IOException e) {
+      boolean isServerMissing =
+          !startAborted && !launch.isMonitorKilled() && !portOwners.mayHaveServer(launch);
+      launch.kill();
+      // A service manager may continue the start without the command.
+      createStop(launch, plan.stopSignal(), command.stopCommand(), false)
+          .stopNode(getStopTimeout(), () -> {});
+      launch.eraseFile();
+      throw isServerMissing ? new ServerMissingException(e) : e;
+    } finally {
+      startingTree = null;
+    }
+  }
+
+  @Override
+  public void abortStart() throws IOException {
+    NodeTree launch = startingTree;
+    if (launch != null && launch.findExit(launch.readValue(Field.COMMAND_PID)).isEmpty()) {
+      LOGGER.warn("Killing the start command of {}", name);
+      startAborted = true;
+      launch.kill();
+    }
+  }
+
+  @Override
+  public boolean hasInterruptedStart() {
+    return findInterruptedStart(exitFile).isPresent();
+  }
+
+  @Override
+  public void completeInterruptedStart(Runnable onCreated) throws IOException {
+    NodeTree launch = findInterruptedStart(exitFile).orElse(null);
+    if (launch == null) {
+      return;
+    }
+    try {
+      NodePlan plan = planner.planNode(name, false);
+      if (!(plan.command() instanceof NodeCommand.Service command)) {
+        throw new IOException("its plugin no longer runs it as a service");
+      }
+      long outputOffset = launch.readValue(Field.OUTPUT_OFFSET);
+      outputTail.setLaunchOffset(outputOffset);
+      publishLaunch(launch, awaitService(launch, command, plan), plan, outputOffset, onCreated);
+    } catch (IOException e) {
+      launch.kill();
+      launch.eraseFile();
+      throw e;
+    }
+  }
+
+  @Override
+  public MainProcessStatus checkMainProcess() {
+    Path directory = Objects.requireNonNull(exitFile.path().getParent());
+    return new MainProcessCheck(getProcesses(), getInstance(), portOwners, directory)
+        .checkMainProcess();
+  }
+
+  @Override
+  public void markReady() throws IOException {
+    planner.resolveNodeDirectory(name).assignToRun();
+  }
+
+  @Override
+  public boolean hasRunDirectory() {
+    return planner.resolveNodeDirectory(name).belongsToRun();
+  }
+
+  @Override
+  public boolean isMonitorKilled() {
+    return getProcesses().isMonitorKilled() && getProcesses().findMainExit().isEmpty();
+  }
+
+  @Override
+  public boolean hasDiedWithMachine() {
+    return getProcesses().isEmpty()
+        && getProcesses().findMainExit().isEmpty()
+        && (!getInstance().service() || getInstance().tree().predatesBoot() || isMonitorKilled());
+  }
+
+  /** The monitor confirms its records only once it has no descendants, so those are killed. */
+  @Override
+  public OptionalInt awaitExitCode() throws IOException {
+    getProcesses().kill();
+    return getProcesses().findMainExit().stream().mapToInt(Exit::code).findFirst();
+  }
+
+  @Override
+  public StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested)
+      throws IOException {
+    ProcessInstance instance = getInstance();
+    boolean isChildOfMonitor =
+        instance
+            .tree()
+            .findRoot()
+            .filter(main -> main.parentPid() == getProcesses().getMonitor().pid())
+            .isPresent();
+    return createStop(
+            getProcesses(),
+            instance.stopSignal(),
+            resolveStopCommand(),
+            !instance.service() || isChildOfMonitor)
+        .stopNode(timeout, onExitRequested);
+  }
+
+  private NodeStop createStop(
+      NodeTree launch, Signal stopSignal, List<String> command, boolean requiresExitCode) {
+    return new NodeStop(launch, stopSignal, command, requiresExitCode, resolveDirectory(), logFile);
+  }
+
+  /** An agent that has adopted a service asks the plugin for its stop command again. */
+  private List<String> resolveStopCommand() {
+    if (stopCommand == null
+        && getInstance().service()
+        && getProcesses().readValue(Field.STOP_REQUEST_NANOS) == 0) {
+      try {
+        stopCommand = getStopCommand(planner.planNode(name, false));
+      } catch (IOException e) {
+        LOGGER.warn("{} gets a signal instead of its stop command: {}", name, e.getMessage());
+      }
+    }
+    return Objects.requireNonNullElse(stopCommand, List.of());
+  }
+
+  @Override
+  public void confirmServer() throws IOException {
+    super.confirmServer();
+    portOwners.confirmServer(getProcesses());
+  }
+
+  /** Returns a server, or the main process of a service that does not listen yet. */
+  @Override
+  public Optional<ProcessEntry> findSender() {
+    if (findInstance().isEmpty() || !isAlive()) {
+      return Optional.empty();
+    }
+    return portOwners.findServers(getProcesses()).stream()
+        .findFirst()
+        .or(() -> getInstance().tree().findRoot().filter(_ -> getInstance().service()));
+  }
+
+  @Override
+  public List<ProcessEntry> listProcesses(List<ProcessEntry> table) throws IOException {
+    if (findInstance().isEmpty() || !isAlive()) {
+      return List.of();
+    }
+    confirmServer();
+    return Stream.concat(
+            portOwners.findServers(getProcesses()).stream(),
+            getProcesses().findMembers(table).stream())
+        .toList();
+  }
+
+  @Override
+  public String applyClockOffset(long faultId, long offsetMillis) throws IOException {
+    confirmServer();
+    return getClockOffsets()
+        .applyOffset(faultId, name, portOwners.findServers(getProcesses()), offsetMillis);
+  }
+
+  @Override
+  public boolean hasPipes() {
+    return false;
+  }
+
+  @Override
+  public void writeMessage(Object message) throws IOException {
+    throw new IOException(name + " is a node, which reads no messages");
+  }
+}

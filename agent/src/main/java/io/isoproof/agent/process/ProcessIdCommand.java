@@ -1,0 +1,45 @@
+package io.isoproof.agent.process;
+
+import io.isoproof.agent.os.Commands;
+import io.isoproof.agent.os.Polling;
+import io.isoproof.agent.os.ProcessTree;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * The command that prints the ID of a service's main process.
+ *
+ * @param redactor removes the secrets from its output
+ */
+record ProcessIdCommand(
+    String name, List<String> command, Path workingDirectory, UnaryOperator<String> redactor) {
+  /** A daemon may write its PID file only after the start command has returned. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** Returns a process that runs, or that the monitor of {@code launch} has reaped. */
+  ProcessTree awaitMainProcess(NodeTree launch) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(command).directory(workingDirectory.toFile());
+    StringBuilder output = new StringBuilder();
+    Polling.Condition printsKnownPid =
+        () -> {
+          output.setLength(0);
+          try {
+            output.append(Commands.runCommand(builder, ""));
+          } catch (IOException e) {
+            output.append(e.getMessage());
+          }
+          long pid =
+              output.toString().matches("[0-9]{1,9}") ? Long.parseLong(output.toString()) : 0;
+          return ProcessTree.findTree(pid, "").isPresent() || launch.findExit(pid).isPresent();
+        };
+    if (!Polling.waitUntil(TIMEOUT, printsKnownPid)) {
+      throw new IOException(
+          "The process ID command of %s printed '%s', which is no running process"
+              .formatted(name, redactor.apply(output.toString())));
+    }
+    return NodeTree.identifyProcess(Long.parseLong(output.toString()));
+  }
+}
