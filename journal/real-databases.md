@@ -43,3 +43,9 @@ With the default 800 live keys, MariaDB showed `G-single-item` but no `lost-upda
 One of five runs of `examples/default-faults/postgresql.yaml` (seed 7104) had one `G2-item` in 631,292 transactions on 18.6. Both transactions ran on the primary, each missed the other's append, and the sweep read both appends. `verify --history` confirms the proof.
 
 A [public report](https://hackorum.dev/topics/139733) describes such write skews on 18.4, with the same kind of upsert. So the database is the likely cause. The run had no statement log, so the server's side is not confirmed.
+
+## Patroni
+
+Each node of `examples/patroni` runs one member of etcd beside Patroni, so the example needs no process outside the run, and a partition cuts both. Patroni and etcd are Debian's 3.0.2 and 3.4.23.
+
+The first version used Patroni's `etcd3` section, and its first run with strict synchronous replication proved `incompatible-order`. That was no false alarm. The primary n3 was isolated for 12 s, and demoted itself. n2 was promoted, and committed with n1 as its synchronous standby. When the partition healed, n3 still took itself for the lock's owner. `Etcd3._update_leader` then writes the leader key without a condition, so n3 replaced n2 in the key, promoted itself to a second timeline 3, and n2's commits were gone. The `etcd` section, for etcd's version 2 API, updates the key with `prevValue`. The example uses that.

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: start-node.sh synchronous|asynchronous
 # Runs one node: a member of etcd, and Patroni, which starts and stops PostgreSQL.
+# None of them authenticates its clients, so use this only in the private network of a local run.
 # The node's four ports are those of PostgreSQL, Patroni's API, etcd's clients and etcd's peers.
 set -euo pipefail
 if ((EUID == 0)); then
