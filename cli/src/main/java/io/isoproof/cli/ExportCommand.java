@@ -1,5 +1,6 @@
 package io.isoproof.cli;
 
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.jepsen.ExportFilter;
@@ -85,7 +86,8 @@ final class ExportCommand implements Runnable {
     } catch (HistoryFormatException | UncheckedIOException exception) {
       throw FileErrors.createBadInput(path, exception);
     } catch (IOException exception) {
-      throw new BadInputException("cannot write to standard output: " + exception.getMessage());
+      throw new BadInputException(
+          "cannot write to standard output: " + ErrorMessages.describeError(exception));
     }
   }
 

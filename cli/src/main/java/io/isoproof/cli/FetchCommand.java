@@ -1,5 +1,6 @@
 package io.isoproof.cli;
 
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.coordinator.launch.FleetMaintenance;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.placement.Cell;
@@ -61,7 +62,7 @@ final class FetchCommand implements Callable<Integer> {
       try {
         fleet.fetchHistory(files.resolveCell(cell), allCopies);
       } catch (ConfigurationException | IOException e) {
-        failures.add(cell.name() + ": " + e.getMessage());
+        failures.add(cell.name() + ": " + ErrorMessages.describeError(e));
       }
     }
     if (!failures.isEmpty()) {

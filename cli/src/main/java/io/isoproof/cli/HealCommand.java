@@ -6,6 +6,7 @@ import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.LocalAgent;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.api.Plugins;
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.coordinator.cell.RootCoordinator;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.launch.FleetMaintenance;
@@ -112,7 +113,7 @@ final class HealCommand implements Callable<Integer> {
           manifest.localSettings().pluginJars().stream().map(Path::of).toList());
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(
-          "cannot finish the run without its plugin: " + e.getMessage(), e);
+          "cannot finish the run without its plugin: " + ErrorMessages.describeError(e), e);
     }
   }
 
@@ -167,13 +168,13 @@ final class HealCommand implements Callable<Integer> {
       if (required) {
         throw new ConfigurationException(
             "cannot finish the run: "
-                + e.getMessage()
+                + ErrorMessages.describeError(e)
                 + " To heal without finishing, add --clean-up-only.",
             e);
       }
       System.err.println(
           "isoproof: warning: services get a signal instead of their stop command: "
-              + e.getMessage());
+              + ErrorMessages.describeError(e));
       return Map.of();
     }
   }
@@ -190,7 +191,8 @@ final class HealCommand implements Callable<Integer> {
       return options;
     } catch (ConfigurationException e) {
       System.err.println(
-          "isoproof: warning: node logs that are not redacted yet are deleted: " + e.getMessage());
+          "isoproof: warning: node logs that are not redacted yet are deleted: "
+              + ErrorMessages.describeError(e));
       return localOptions;
     }
   }

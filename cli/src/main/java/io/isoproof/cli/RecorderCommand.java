@@ -1,6 +1,7 @@
 package io.isoproof.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.history.run.RunIdentity;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.CpuPriority;
@@ -73,7 +74,8 @@ public final class RecorderCommand implements Callable<Integer> {
               new RecorderConfiguration(group, index, directory, maxBytes, ClockFault.NONE))) {
         System.err.println("Offering the disk no longer: " + source.awaitFailure());
       } catch (IOException | UncheckedIOException e) {
-        System.err.println("Cannot offer the disk to the replacement: " + e.getMessage());
+        System.err.println(
+            "Cannot offer the disk to the replacement: " + ErrorMessages.describeError(e));
       }
     }
   }
@@ -90,7 +92,8 @@ public final class RecorderCommand implements Callable<Integer> {
         if (!(failure instanceof DamagedFileException || failure instanceof UncheckedIOException)) {
           throw new IllegalStateException("recorder " + index + " failed", failure);
         }
-        System.err.println("Restarting recorder " + index + ": " + failure.getMessage());
+        System.err.println(
+            "Restarting recorder " + index + ": " + ErrorMessages.describeError(failure));
       }
       Thread.sleep(RESTART_DELAY);
     }
@@ -108,7 +111,7 @@ public final class RecorderCommand implements Callable<Integer> {
         | IllegalArgumentException
         | RecorderReplacedException e) {
       throw new BadInputException(
-          "cannot start the recorder in " + directory + ": " + e.getMessage());
+          "cannot start the recorder in " + directory + ": " + ErrorMessages.describeError(e));
     }
   }
 

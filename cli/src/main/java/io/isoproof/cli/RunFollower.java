@@ -1,5 +1,6 @@
 package io.isoproof.cli;
 
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
@@ -283,7 +284,7 @@ final class RunFollower {
             result.gaps().size(),
             true,
             request.unacknowledgedRecords().size());
-    return failure == null ? reply : reply.withoutFiles(String.valueOf(failure.getMessage()));
+    return failure == null ? reply : reply.withoutFiles(ErrorMessages.describeError(failure));
   }
 
   private void announceAnomaly(Proof proof) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.JvmRole;
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.coordinator.launch.RunRetention;
 import io.isoproof.coordinator.launch.RunSupervisor;
 import io.isoproof.coordinator.launch.SupervisorProcess;
@@ -121,7 +122,7 @@ final class RunLauncher {
           ? List.of()
           : PrivateNamespace.createCommandPrefix();
     } catch (IOException e) {
-      System.err.println("isoproof: warning: " + e.getMessage());
+      System.err.println("isoproof: warning: " + ErrorMessages.describeError(e));
       return List.of();
     }
   }

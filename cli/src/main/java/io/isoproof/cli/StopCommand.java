@@ -1,5 +1,6 @@
 package io.isoproof.cli;
 
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.state.RunFiles;
@@ -53,7 +54,8 @@ final class StopCommand implements Callable<Integer> {
       }
     } catch (IOException | ConfigurationException e) {
       System.err.println(
-          "isoproof: warning: cannot ask the fleet's coordinators: " + e.getMessage());
+          "isoproof: warning: cannot ask the fleet's coordinators: "
+              + ErrorMessages.describeError(e));
       return false;
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Plugins;
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.transport.Json;
@@ -58,7 +59,7 @@ public final class WorkerCommand implements Callable<Integer> {
       if (e.getCause() instanceof RecordingException failure
           && failure.getReason() == RecordingException.Reason.FENCED) {
         // The seal does not wait for worker processes, so it can precede the request to exit.
-        System.err.println("Exiting: " + failure.getMessage());
+        System.err.println("Exiting: " + ErrorMessages.describeError(failure));
         return ExitCode.VALID;
       }
       e.printStackTrace(System.err);

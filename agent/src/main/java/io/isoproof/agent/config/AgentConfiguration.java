@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.api.support.ErrorMessages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -157,14 +158,14 @@ public record AgentConfiguration(
       case UnrecognizedPropertyException e ->
           "unknown key '" + e.getPropertyName() + "'; the keys are " + e.getKnownPropertyIds();
       case ValueInstantiationException e ->
-          Objects.requireNonNullElse(e.getCause(), e).getMessage();
+          ErrorMessages.describeError(Objects.requireNonNullElse(e.getCause(), e));
       case MismatchedInputException e when !e.getPath().isEmpty() ->
           "the value of '"
               + e.getPath().getFirst().getFieldName()
               + "' has the wrong form: "
               + e.getOriginalMessage();
       case JsonProcessingException e -> e.getOriginalMessage();
-      default -> error.getMessage();
+      default -> ErrorMessages.describeError(error);
     };
   }
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -52,7 +53,7 @@ public final class DurableFiles {
     try {
       return Json.MAPPER.readValue(file.toFile(), type);
     } catch (IOException e) {
-      throw new IOException("Cannot read " + file + ": " + e.getMessage(), e);
+      throw new IOException("Cannot read " + file + ": " + ErrorMessages.describeError(e), e);
     }
   }
 

@@ -2,6 +2,7 @@ package io.isoproof.coordinator.fleet;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.run.config.Quantities;
 import java.time.Duration;
 import java.util.List;
@@ -125,6 +126,6 @@ public final class EventLoop implements Executor {
   public static String describeError(Throwable error) {
     Throwable cause =
         error instanceof ExecutionException ? requireNonNullElse(error.getCause(), error) : error;
-    return requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+    return ErrorMessages.describeError(cause);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.JvmRole;
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.coordinator.host.SystemScheduler;
 import io.isoproof.coordinator.status.CoordinatorOutput;
 import io.isoproof.run.config.TestConfiguration;
@@ -92,7 +93,10 @@ final class CoordinatorProcess implements AutoCloseable {
     } catch (IOException e) {
       if (!statusWriteFailed.getAndSet(true)) {
         messageSink.accept(
-            "cannot write the status to " + files.directory() + ": " + e.getMessage());
+            "cannot write the status to "
+                + files.directory()
+                + ": "
+                + ErrorMessages.describeError(e));
       }
     }
   }

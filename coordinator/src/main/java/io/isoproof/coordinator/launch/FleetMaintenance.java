@@ -3,6 +3,7 @@ package io.isoproof.coordinator.launch;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.coordinator.cell.CellPlacementQuery;
 import io.isoproof.coordinator.cell.CellRelease;
 import io.isoproof.coordinator.cell.RootCoordinator;
@@ -56,7 +57,7 @@ public final class FleetMaintenance implements AutoCloseable {
     } catch (IOException e) {
       transport.close();
       throw new ConfigurationException(
-          e.getMessage()
+          ErrorMessages.describeError(e)
               + ". Run this command on the coordinator's machine, while no run is active.",
           e);
     }
@@ -78,7 +79,7 @@ public final class FleetMaintenance implements AutoCloseable {
     } catch (ConfigurationException e) {
       messageSink.accept(
           "isoproof: warning: agents delete the node logs that they cannot redact: "
-              + e.getMessage());
+              + ErrorMessages.describeError(e));
       return Map.of();
     }
   }

@@ -10,6 +10,7 @@ import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
+import io.isoproof.api.support.ErrorMessages;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,7 +68,8 @@ final class ExternalClient implements Client {
     try {
       program.callProgram(requireNonNull(openRequest).put("client", clientId), replyTimeout);
     } catch (ProgramException | IOException e) {
-      throw new ProgramException(ErrorOutcome.FAILED, "cannot reconnect: " + e.getMessage());
+      throw new ProgramException(
+          ErrorOutcome.FAILED, "cannot reconnect: " + ErrorMessages.describeError(e));
     }
   }
 
@@ -146,7 +148,7 @@ final class ExternalClient implements Client {
   @Override
   public String describeError(Exception error) {
     return error instanceof ProgramException
-        ? String.valueOf(error.getMessage())
+        ? ErrorMessages.describeError(error)
         : Client.super.describeError(error);
   }
 

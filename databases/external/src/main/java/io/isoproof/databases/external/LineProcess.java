@@ -1,5 +1,6 @@
 package io.isoproof.databases.external;
 
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.api.support.LineSplitter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -86,7 +87,7 @@ final class LineProcess {
         lines) {
       stream.transferTo(lines);
     } catch (IOException e) {
-      listener.acceptFailure("has unreadable output: " + e.getMessage());
+      listener.acceptFailure("has unreadable output: " + ErrorMessages.describeError(e));
     }
   }
 
