@@ -22,6 +22,14 @@ public interface Client extends AutoCloseable {
   }
 
   /**
+   * Returns whether {@code error}, which is {@link ErrorOutcome#FAILED}, was caused by a concurrent
+   * transaction. The report shows such failures as contention. No verdict depends on it.
+   */
+  default boolean isConflict(Exception error) {
+    return false;
+  }
+
+  /**
    * Returns the text that the history stores for {@code error}. Equal texts are stored once, so
    * prefer an error code to a message that contains keys or IDs.
    */

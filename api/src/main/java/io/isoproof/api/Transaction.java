@@ -12,6 +12,7 @@ public final class Transaction {
   private final List<MicroOperation> operations;
   private Node node;
   private boolean commitSent;
+  private boolean onReplica;
   private @Nullable String databaseTransactionId;
 
   public Transaction(List<? extends MicroOperation> operations, Node node) {
@@ -51,6 +52,15 @@ public final class Transaction {
   /** Records that the client routed this transaction to {@code node}. */
   public void setNode(Node node) {
     this.node = node;
+  }
+
+  /** Records that a replica ran this transaction. The report counts these for each node. */
+  public void markOnReplica() {
+    onReplica = true;
+  }
+
+  public boolean isOnReplica() {
+    return onReplica;
   }
 
   /** Records that the commit may reach the database. Call it before sending the commit. */

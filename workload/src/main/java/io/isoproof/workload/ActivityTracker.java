@@ -1,123 +1,188 @@
 package io.isoproof.workload;
 
-import io.isoproof.workload.WorkerActivity.Level;
-import io.isoproof.workload.WorkerActivity.Period;
+import static io.isoproof.workload.WorkerCounts.INTERVAL_MILLIS;
+
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Transaction;
+import io.isoproof.history.Outcome;
+import io.isoproof.workload.WorkerCounts.AppendSpan;
+import io.isoproof.workload.WorkerCounts.NodeCounts;
+import io.isoproof.workload.WorkerCounts.ShapeCounts;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
-/** Turns one process's statuses into {@link WorkerActivity} records. Not thread-safe. */
+/** Counts the transactions of one process's workload as {@link WorkerCounts}. Thread-safe. */
 public final class ActivityTracker {
-  private static final long STATUS_INTERVAL_MILLIS = 1_000;
+  /** How a transaction ended. */
+  public enum Result {
+    OK,
+    CONFLICT,
+    FAIL,
+    INDETERMINATE;
 
-  /** After a longer interval between statuses, as in a pause, the commit times are unknown. */
-  private static final long MAX_STATUS_INTERVAL_MILLIS = 4_000;
+    public static Result fromOutcome(Outcome outcome, boolean isConflict) {
+      return switch (outcome) {
+        case OK -> OK;
+        case FAIL -> isConflict ? CONFLICT : FAIL;
+        case INDETERMINATE -> INDETERMINATE;
+      };
+    }
+  }
 
-  /** A longer interval between statuses may include a short pause, which is no outage. */
-  public static final long MAX_TIMELY_INTERVAL_MILLIS = 1_250;
+  /** A longer interval between two records means that the process was suspended. */
+  private static final long MAX_TIMELY_INTERVAL_MILLIS = 1_250;
+
+  private static final long NO_COMMIT = Long.MIN_VALUE;
+
+  private static final class ShapeCounter {
+    long okCount;
+    long conflictCount;
+    long failCount;
+    long indeterminateCount;
+
+    ShapeCounts toCounts(int shapeIndex) {
+      return new ShapeCounts(shapeIndex, okCount, conflictCount, failCount, indeterminateCount);
+    }
+  }
+
+  private static final class NodeCounter {
+    long okCount;
+    long replicaOkCount;
+
+    NodeCounts toCounts(String node) {
+      return new NodeCounts(node, okCount, replicaOkCount);
+    }
+  }
+
+  private final WorkerRequest.Start start;
+  private final LongSupplier clockMillis;
+  private final List<AppendSpan> closedSpans = new ArrayList<>();
+  private final Map<Integer, ShapeCounter> countersByShapeIndex = new HashMap<>();
+  private final Map<String, NodeCounter> countersByNode = new HashMap<>();
+  private long recordStartMillis;
+  private long transactionCount;
+  private long readOkCount;
+  private long spanStartMillis;
+  private long spanOkCount;
+  private long firstCommitMillis = NO_COMMIT;
+  private long lastCommitMillis = NO_COMMIT;
+  private boolean wasRecording = true;
+
+  /** Starts the first record now. {@code clockMillis} reads {@link WorkerStatus#clockMillis}. */
+  public ActivityTracker(WorkerRequest.Start start, LongSupplier clockMillis) {
+    this.start = start;
+    this.clockMillis = clockMillis;
+    recordStartMillis = readWorkloadMillis();
+  }
+
+  /** Returns the time since the start of the run's workload. */
+  public long readWorkloadMillis() {
+    return clockMillis.getAsLong() - start.originClockMillis();
+  }
+
+  public boolean hasDurationElapsed() {
+    return readWorkloadMillis() >= start.durationMillis();
+  }
+
+  /** Counts {@code transaction}, which has just ended. */
+  public synchronized void addTransaction(Transaction transaction, int shapeIndex, Result result) {
+    transactionCount++;
+    ShapeCounter shape = countersByShapeIndex.computeIfAbsent(shapeIndex, _ -> new ShapeCounter());
+    switch (result) {
+      case OK -> shape.okCount++;
+      case CONFLICT -> shape.conflictCount++;
+      case FAIL -> shape.failCount++;
+      case INDETERMINATE -> shape.indeterminateCount++;
+    }
+    if (result != Result.OK) {
+      return;
+    }
+    NodeCounter node =
+        countersByNode.computeIfAbsent(transaction.getNode().name(), _ -> new NodeCounter());
+    node.okCount++;
+    node.replicaOkCount += transaction.isOnReplica() ? 1 : 0;
+    readOkCount += hasRead(transaction) ? 1 : 0;
+    if (!transaction.isReadOnly()) {
+      addAppendCommit(readWorkloadMillis());
+    }
+  }
+
+  private static boolean hasRead(Transaction transaction) {
+    for (MicroOperation operation : transaction.getOperations()) {
+      if (operation instanceof MicroOperation.Read) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addAppendCommit(long nowMillis) {
+    if (lastCommitMillis <= nowMillis - INTERVAL_MILLIS) {
+      closeSpan();
+    }
+    if (spanOkCount++ == 0) {
+      spanStartMillis = nowMillis;
+    }
+    if (firstCommitMillis == NO_COMMIT) {
+      firstCommitMillis = nowMillis;
+    }
+    lastCommitMillis = nowMillis;
+  }
+
+  private void closeSpan() {
+    if (spanOkCount > 0) {
+      closedSpans.add(new AppendSpan(spanStartMillis, lastCommitMillis + 1, spanOkCount));
+      spanOkCount = 0;
+    }
+  }
 
   /**
-   * A record spans this fraction of the time so far, which gives under 140 records in two hours.
-   */
-  private static final double RECORD_SPAN_FRACTION = 0.05;
-
-  private final List<Period> periods = new ArrayList<>();
-  private final CommitSpans commitSpans;
-  private final long originClockMillis;
-  private final long startMillis;
-  private final long durationMillis;
-  private long lastStatusMillis;
-  private long lastRecordMillis;
-  private long lastTransactionCount;
-  private long lastAppendOkCount;
-  private long lastReadOkCount;
-  private long pendingAppendOkCount;
-  private boolean tracking;
-
-  /** Starts tracking at {@code clockMillis}, a reading of {@link WorkerStatus#clockMillis}. */
-  public ActivityTracker(WorkerRequest.Start start, long clockMillis, CommitSpans commitSpans) {
-    this.commitSpans = commitSpans;
-    tracking = start.durationMillis() < Long.MAX_VALUE;
-    durationMillis = start.durationMillis();
-    originClockMillis = start.originClockMillis();
-    startMillis = clockMillis - originClockMillis;
-    lastStatusMillis = startMillis;
-    lastRecordMillis = startMillis;
-  }
-
-  /** Returns {@link WorkerStatus#workloadMillis} at {@code clockMillis}. */
-  public long computeWorkloadMillis(long clockMillis) {
-    return clockMillis - originClockMillis;
-  }
-
-  /** Returns whether {@code status} shows a workload that runs past its planned end. */
-  public boolean isOverdue(WorkerStatus status) {
-    return status.phase() == WorkerStatus.Phase.RUNNING
-        && status.clockMillis() - originClockMillis >= durationMillis;
-  }
-
-  /**
-   * Returns the record that is due, if any.
+   * Returns the counts since the previous call, or empty if the process did not run. The caller
+   * calls it every {@link WorkerCounts#INTERVAL_MILLIS}, and after the last transaction.
    *
-   * @param readOkCount the process's committed transactions of the workload that have a read
+   * @param isRecording whether a majority of recorders acknowledges the process's batches
    */
-  public Optional<WorkerActivity> addStatus(WorkerStatus status, long readOkCount) {
-    if (!tracking) {
-      return Optional.empty();
-    }
-    tracking = status.phase() == WorkerStatus.Phase.RUNNING;
-    long nowMillis = status.clockMillis() - originClockMillis;
-    if (nowMillis - lastStatusMillis <= MAX_STATUS_INTERVAL_MILLIS) {
-      boolean lacksReads =
-          status.appendOkCount() > lastAppendOkCount && readOkCount == lastReadOkCount;
-      boolean isPauseInOutage =
-          nowMillis - lastStatusMillis > MAX_TIMELY_INTERVAL_MILLIS
-              && !commitSpans.tryAddStall(
-                  originClockMillis + lastStatusMillis, status.clockMillis());
-      // The process did not run while its status was overdue.
-      long endMillis = isPauseInOutage ? lastStatusMillis + STATUS_INTERVAL_MILLIS : nowMillis;
-      findLevel(status).ifPresent(level -> addPeriod(endMillis, level, lacksReads));
-      pendingAppendOkCount += status.appendOkCount() - lastAppendOkCount;
-    }
-    lastStatusMillis = nowMillis;
-    lastTransactionCount = status.countTransactions();
-    lastAppendOkCount = status.appendOkCount();
-    lastReadOkCount = readOkCount;
-    if (periods.isEmpty()
-        || (tracking
-            && nowMillis - lastRecordMillis < (nowMillis - startMillis) * RECORD_SPAN_FRACTION)) {
-      return Optional.empty();
-    }
-    WorkerActivity activity =
-        new WorkerActivity(
-            List.copyOf(periods), pendingAppendOkCount, commitSpans.takeSpans(originClockMillis));
-    periods.clear();
-    pendingAppendOkCount = 0;
-    lastRecordMillis = nowMillis;
-    return Optional.of(activity);
+  public synchronized Optional<WorkerCounts> takeCounts(boolean isRecording) {
+    long nowMillis = readWorkloadMillis();
+    closeSpan();
+    WorkerCounts counts =
+        new WorkerCounts(
+            recordStartMillis,
+            nowMillis,
+            isRecording && wasRecording ? measureRunningMillis(nowMillis) : 0,
+            transactionCount,
+            readOkCount,
+            List.copyOf(closedSpans),
+            countersByShapeIndex.entrySet().stream()
+                .map(entry -> entry.getValue().toCounts(entry.getKey()))
+                .toList(),
+            countersByNode.entrySet().stream()
+                .map(entry -> entry.getValue().toCounts(entry.getKey()))
+                .toList());
+    recordStartMillis = nowMillis;
+    wasRecording = isRecording;
+    transactionCount = 0;
+    readOkCount = 0;
+    closedSpans.clear();
+    countersByShapeIndex.clear();
+    countersByNode.clear();
+    return Optional.of(counts).filter(_ -> counts.runningMillis() + counts.transactionCount() > 0);
   }
 
-  private Optional<Level> findLevel(WorkerStatus status) {
-    if (status.appendOkCount() > lastAppendOkCount) {
-      return Optional.of(Level.APPENDS_COMMITTED);
+  /** Omits the time that may be due to the process itself, so that it is no outage. */
+  private long measureRunningMillis(long nowMillis) {
+    long lengthMillis = nowMillis - recordStartMillis;
+    if (firstCommitMillis >= recordStartMillis) {
+      return 0; // The process was loading classes and connecting.
     }
-    if (status.countTransactions() > lastTransactionCount) {
-      return Optional.of(Level.TRANSACTIONS_ENDED);
+    if (lengthMillis <= MAX_TIMELY_INTERVAL_MILLIS) {
+      return lengthMillis;
     }
-    return status.isRecording() ? Optional.of(Level.RUNNING) : Optional.empty();
-  }
-
-  private void addPeriod(long endMillis, Level level, boolean lacksReads) {
-    boolean extendsLast =
-        !periods.isEmpty()
-            && periods.getLast().level() == level
-            && periods.getLast().lacksReads() == lacksReads
-            && periods.getLast().endMillis() == lastStatusMillis;
-    periods.add(
-        new Period(
-            extendsLast ? periods.removeLast().startMillis() : lastStatusMillis,
-            endMillis,
-            level,
-            lacksReads));
+    // The suspension began within the first interval. That counts only if it continues an outage.
+    return lastCommitMillis > recordStartMillis - INTERVAL_MILLIS ? 0 : INTERVAL_MILLIS;
   }
 }

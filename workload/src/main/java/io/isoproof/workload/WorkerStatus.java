@@ -46,14 +46,6 @@ public record WorkerStatus(
     return lastResult != null && lastResult.taskId() == taskId;
   }
 
-  /**
-   * Returns whether it has recorded a batch and is not stalled. A stall shows only in its second
-   * status.
-   */
-  public boolean isRecording() {
-    return recordedBatchCount > 0 && !recordingStalled;
-  }
-
   public long countTransactions() {
     return okCount + failCount + indeterminateCount;
   }

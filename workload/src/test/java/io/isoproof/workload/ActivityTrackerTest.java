@@ -2,120 +2,125 @@ package io.isoproof.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.workload.WorkerActivity.Level;
-import io.isoproof.workload.WorkerActivity.Period;
-import io.isoproof.workload.WorkerActivity.Span;
-import io.isoproof.workload.WorkerStatus.Phase;
-import java.util.ArrayList;
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Node;
+import io.isoproof.api.Transaction;
+import io.isoproof.workload.ActivityTracker.Result;
+import io.isoproof.workload.WorkerCounts.AppendSpan;
+import io.isoproof.workload.WorkerCounts.NodeCounts;
+import io.isoproof.workload.WorkerCounts.ShapeCounts;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ActivityTrackerTest {
-  private static final WorkerRequest.Start START = new WorkerRequest.Start(0, -5_000, 10_000_000);
+  private static final long ORIGIN_MILLIS = -5_000;
+  private static final MicroOperation APPEND = new MicroOperation.Append(1, 1);
+  private static final MicroOperation READ = new MicroOperation.Read(1);
 
-  private final List<WorkerActivity> records = new ArrayList<>();
-  private final CommitSpans commitSpans = new CommitSpans();
-  private ActivityTracker tracker = new ActivityTracker(START, 0, commitSpans);
+  private long workloadMillis;
+  private ActivityTracker tracker = startTracker();
 
-  private void addStatus(int second, Phase phase, int okCount, int appendOkCount, boolean stalled) {
-    WorkerStatus status =
-        new WorkerStatus(
-            0,
-            phase,
-            null,
-            okCount,
-            0,
-            0,
-            0,
-            0,
-            0,
-            "",
-            "",
-            null,
-            stalled,
-            !stalled,
-            appendOkCount,
-            second * 1000L,
-            0,
-            true,
-            1,
-            0L);
-    tracker
-        .addStatus(status, okCount - appendOkCount)
-        .ifPresent(activity -> records.add(WorkerActivity.decodeJson(activity.encodeJson())));
+  private ActivityTracker startTracker() {
+    return new ActivityTracker(
+        new WorkerRequest.Start(0, ORIGIN_MILLIS, 60_000), () -> ORIGIN_MILLIS + workloadMillis);
+  }
+
+  private static Transaction createTransaction(String node, MicroOperation... operations) {
+    return new Transaction(List.of(operations), new Node(0, node, "127.0.0.1", 1));
+  }
+
+  private void commitAppend(long millis) {
+    workloadMillis = millis;
+    tracker.addTransaction(createTransaction("n1", APPEND), 0, Result.OK);
+  }
+
+  private Optional<WorkerCounts> takeCounts(long millis, boolean isRecording) {
+    workloadMillis = millis;
+    return tracker.takeCounts(isRecording);
+  }
+
+  private long takeRunningMillis(long millis, boolean isRecording) {
+    return takeCounts(millis, isRecording).map(WorkerCounts::runningMillis).orElse(0L);
   }
 
   @Test
-  void periodsOmitARecordingStallAndAPause() {
-    addStatus(1, Phase.RUNNING, 0, 0, false);
-    addStatus(2, Phase.RUNNING, 5, 0, false);
-    addStatus(3, Phase.RUNNING, 9, 2, false);
-    addStatus(4, Phase.RUNNING, 9, 2, true);
-    addStatus(20, Phase.RUNNING, 12, 5, false);
-    addStatus(21, Phase.IDLE, 13, 6, false);
-    addStatus(22, Phase.SWEEPING, 14, 7, false);
-    assertThat(records)
-        .flatMap(WorkerActivity::periods)
+  void recordHasTheTransactionsSinceThePreviousOneByShapeAndNode() {
+    commitAppend(500);
+    takeCounts(1_000, true);
+    commitAppend(1_100);
+    commitAppend(1_900);
+    Transaction replicaRead = createTransaction("n2", READ);
+    replicaRead.markOnReplica();
+    tracker.addTransaction(replicaRead, 2, Result.OK);
+    tracker.addTransaction(createTransaction("n1", APPEND, READ), 0, Result.CONFLICT);
+    tracker.addTransaction(createTransaction("n3", APPEND, READ), 2, Result.FAIL);
+    tracker.addTransaction(createTransaction("n3", APPEND, READ), 2, Result.INDETERMINATE);
+
+    WorkerCounts counts = takeCounts(2_000, true).orElseThrow();
+
+    assertThat(counts)
+        .isEqualTo(
+            new WorkerCounts(
+                1_000,
+                2_000,
+                1_000,
+                6,
+                1,
+                List.of(new AppendSpan(1_100, 1_901, 2)),
+                List.of(new ShapeCounts(0, 2, 1, 0, 0), new ShapeCounts(2, 1, 0, 1, 1)),
+                List.of(new NodeCounts("n1", 2, 0), new NodeCounts("n2", 1, 1))));
+    assertThat(counts.encodeJson())
+        .isEqualTo(
+            "[1000,2000,1000,6,1,[[1100,1901,2]],[[0,2,1,0,0],[2,1,0,1,1]],[[\"n1\",2,0],[\"n2\",1,1]]]");
+    assertThat(WorkerCounts.decodeJson(counts.encodeJson())).isEqualTo(counts);
+  }
+
+  @Test
+  void commitsAroundASuspensionDoNotCoverIt() {
+    commitAppend(100);
+    commitAppend(1_099);
+    commitAppend(2_099);
+    commitAppend(30_000);
+
+    assertThat(takeCounts(30_001, true).orElseThrow().appendSpans())
         .containsExactly(
-            new Period(5_000, 6_000, Level.RUNNING, false),
-            new Period(6_000, 7_000, Level.TRANSACTIONS_ENDED, false),
-            new Period(7_000, 8_000, Level.APPENDS_COMMITTED, false),
-            new Period(25_000, 26_000, Level.APPENDS_COMMITTED, true));
-    assertThat(records.stream().mapToLong(WorkerActivity::appendOkCount).sum()).isEqualTo(3);
+            new AppendSpan(100, 1_100, 2),
+            new AppendSpan(2_099, 2_100, 1),
+            new AppendSpan(30_000, 30_001, 1));
   }
 
   @Test
-  void gapOfASecondEndsACommitSpan() {
-    commitSpans.addCommit(100);
-    commitSpans.addCommit(900);
-    commitSpans.addCommit(899);
-    addStatus(1, Phase.RUNNING, 3, 3, false);
-    commitSpans.addCommit(1_899);
-    addStatus(2, Phase.RUNNING, 4, 4, false);
-    commitSpans.addCommit(2_899);
-    addStatus(3, Phase.RUNNING, 5, 5, false);
-
-    assertThat(records)
-        .map(WorkerActivity::commitSpans)
-        .containsExactly(
-            List.of(new Span(5_100, 5_901)),
-            List.of(new Span(5_100, 6_900)),
-            List.of(new Span(5_100, 6_900), new Span(7_899, 7_900)));
+  void processDoesNotRunInARecordingStallNorInTheSecondThatEndsIt() {
+    assertThat(takeRunningMillis(1_000, true)).isEqualTo(1_000);
+    assertThat(takeCounts(2_000, false)).isEmpty();
+    assertThat(takeCounts(3_000, true)).isEmpty();
+    assertThat(takeRunningMillis(4_000, true)).isEqualTo(1_000);
   }
 
   @Test
-  void shortPauseIsNoOutageUnlessItFollowsOne() {
-    commitSpans.addCommit(900);
-    addStatus(1, Phase.RUNNING, 1, 1, false);
-    addStatus(4, Phase.RUNNING, 1, 1, false);
-    addStatus(7, Phase.RUNNING, 1, 1, false);
-
-    assertThat(records)
-        .flatMap(WorkerActivity::commitSpans)
-        .containsOnly(new Span(5_900, 5_901), new Span(6_000, 9_000));
+  void secondWithTheFirstCommitIsNoOutage() {
+    assertThat(takeRunningMillis(1_000, true)).isEqualTo(1_000);
+    commitAppend(1_900);
+    assertThat(takeRunningMillis(2_000, true)).isZero();
+    commitAppend(2_900);
+    assertThat(takeRunningMillis(3_000, true)).isEqualTo(1_000);
   }
 
   @Test
-  void releasedRecordHasNoCommitSpans() {
-    assertThat(WorkerActivity.decodeJson("{\"periods\":[],\"appendOkCount\":3}"))
-        .isEqualTo(new WorkerActivity(List.of(), 3, null));
-  }
+  void firstSecondOfASuspensionCountsOnlyDuringAnOutage() {
+    commitAppend(900);
+    takeCounts(1_000, true);
 
-  @Test
-  void twoHoursTakeFewRecords() {
-    for (int second = 1; second <= 7_200; second++) {
-      addStatus(second, second < 7_200 ? Phase.RUNNING : Phase.IDLE, second, second, false);
-    }
-    assertThat(records).flatMap(WorkerActivity::periods).hasSizeLessThanOrEqualTo(140);
-    assertThat(records.stream().mapToLong(WorkerActivity::appendOkCount).sum()).isEqualTo(7_200);
+    assertThat(takeRunningMillis(4_000, true)).isZero();
+    assertThat(takeRunningMillis(7_000, true)).isEqualTo(1_000);
   }
 
   @Test
   void delayedStartKeepsTheRunsTimeOrigin() {
-    tracker = new ActivityTracker(START, 20_000, commitSpans);
-    addStatus(21, Phase.RUNNING, 5, 5, false);
-    assertThat(records)
-        .flatMap(WorkerActivity::periods)
-        .containsExactly(new Period(25_000, 26_000, Level.APPENDS_COMMITTED, true));
+    workloadMillis = 25_000;
+    tracker = startTracker();
+
+    assertThat(takeCounts(26_000, true).orElseThrow().startMillis()).isEqualTo(25_000);
   }
 }

@@ -4,6 +4,7 @@ import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.log.MetricsSample;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Logs one {@link MetricsSample} a second. Owned by the event loop. */
@@ -78,7 +79,7 @@ public final class MetricsSampler {
             workload.takeRecordingLatency(),
             recorders.listHealth(),
             resourceUsage.summarizeRoles(),
-            workload.takeClusterProgress(context.countClusters()));
+            List.of());
     lastSample = sample;
     lastSampleMillis = endMillis;
     context.log().appendRecord(sample);

@@ -87,7 +87,6 @@ public final class WorkerSupervisor {
       metrics.addInheritedStream(assignment.streamId(), 0);
       process.inheritAssignment(assignment);
       processesByStream.put(assignment.streamId(), process);
-      metrics.assignCluster(assignment.streamId(), process.getClusterIndex());
     }
     context.fleet().addReportListener(this::processReport);
     context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::startMissingProcesses);
@@ -381,7 +380,6 @@ public final class WorkerSupervisor {
   private void startProcess(WorkerSlot process, String agent) {
     int streamId = processesByStream.isEmpty() ? 0 : processesByStream.lastKey() + 1;
     processesByStream.put(streamId, process);
-    metrics.assignCluster(streamId, process.getClusterIndex());
     if (process.getStreamId() >= 0) {
       context.printMessage("restarting " + process.getName() + " on " + agent);
     }

@@ -75,7 +75,7 @@ class ClusterScenarioTest {
     assertThat(run.findOutcome().map(RunOutcome::kind))
         .as(simulator::formatTrace)
         .contains(expectedKind);
-    return CheckOutcome.decideOutcome(run.history.checkHistory(), run.readLog());
+    return run.checkStoredHistory();
   }
 
   @Test

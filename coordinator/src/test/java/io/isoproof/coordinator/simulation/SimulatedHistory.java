@@ -19,7 +19,7 @@ import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.DigestRecord;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.proof.ConsistencyModel;
-import io.isoproof.run.log.ControlRecord.ActivityRecorded;
+import io.isoproof.run.log.ControlRecord.CountsRecorded;
 import io.isoproof.run.log.RunPhase;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -71,7 +71,7 @@ final class SimulatedHistory {
     }
   }
 
-  final List<ActivityRecorded> activities = new ArrayList<>();
+  final List<CountsRecorded> activities = new ArrayList<>();
   final List<RecordedTransaction> transactions = new ArrayList<>();
 
   /** The clusters whose incomplete keys each query has requested. */

@@ -1,12 +1,13 @@
 package io.isoproof.coordinator.simulation;
 
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.api.Node;
+import io.isoproof.api.Transaction;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
-import io.isoproof.run.log.ControlRecord.ActivityRecorded;
+import io.isoproof.run.log.ControlRecord.CountsRecorded;
 import io.isoproof.workload.ActivityTracker;
-import io.isoproof.workload.CommitSpans;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.TaskResult;
@@ -49,8 +50,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private final TransactionGenerator generator;
   private final SplittableRandom random;
   private final Consumer<Object> output;
-  private final List<ActivityRecorded> unrecordedActivities = new ArrayList<>();
-  private final CommitSpans commitSpans = new CommitSpans();
+  private final List<CountsRecorded> unrecordedActivities = new ArrayList<>();
   private ActivityTracker activityTracker;
   private Long markerKey;
   private WorkerRequest task;
@@ -61,7 +61,6 @@ final class SimulatedWorker extends SimulatedProcess {
   private long batchCount;
   private long okCount;
   private long workloadOkCount;
-  private long readOkCount;
   private long failCount;
   private long sweptKeyCount;
   private long processCount;
@@ -123,11 +122,12 @@ final class SimulatedWorker extends SimulatedProcess {
         taskAppends.clear();
         taskLengths.clear();
       }
+      takeCounts();
       task = request;
       stopping = false;
       if (request instanceof WorkerRequest.Start start) {
         markerKey = start.markerKey();
-        activityTracker = new ActivityTracker(start, machine.getClockMillis(), commitSpans);
+        activityTracker = new ActivityTracker(start, machine::getClockMillis);
       }
     }
     hasReceivedRequest = true;
@@ -165,9 +165,6 @@ final class SimulatedWorker extends SimulatedProcess {
         continueTask();
       }
     }
-    if (task == null && !throttled && run.recorders.acceptsBatches(this)) {
-      recordActivities(); // The flush timer of an idle process still runs.
-    }
     if (simulator.getNowMillis() >= nextStatusMillis) {
       printStatus();
     }
@@ -204,6 +201,8 @@ final class SimulatedWorker extends SimulatedProcess {
       completedTask = task;
     }
     if (result != null || stopping) {
+      takeCounts();
+      recordActivities(); // A process is idle only when its last counts are recorded.
       task = null;
       stopping = false;
       printStatus();
@@ -235,16 +234,31 @@ final class SimulatedWorker extends SimulatedProcess {
     operations.add(generateAppend());
     SimulatedDatabase.Reply reply = database.executeTransaction(this, operations, true);
     recordTransaction(reply, SweepKind.NONE);
+    countTransaction(operations, reply);
     if (reply.outcome() == Outcome.OK) {
       workloadOkCount += run.transactionWeight;
       notifyServingNodes();
-      commitSpans.addCommit(machine.getClockMillis());
-      run.observer.observePlanCommit(
-          this, activityTracker.computeWorkloadMillis(machine.getClockMillis()));
-      readOkCount += operations.stream().anyMatch(MicroOperation.Read.class::isInstance) ? 1 : 0;
+      run.observer.observePlanCommit(this, activityTracker.readWorkloadMillis());
     }
     run.observeTransaction(database, reply.outcome() == Outcome.OK);
     return null;
+  }
+
+  private void countTransaction(List<MicroOperation> operations, SimulatedDatabase.Reply reply) {
+    Transaction transaction =
+        new Transaction(
+            operations.stream().map(SimulatedWorker::restoreOperation).toList(),
+            new Node(reply.nodeIndex(), run.getNodeName(database, reply.nodeIndex()), "", 0));
+    for (int count = 0; count < run.transactionWeight; count++) {
+      activityTracker.addTransaction(
+          transaction, 0, ActivityTracker.Result.fromOutcome(reply.outcome(), false));
+    }
+  }
+
+  private static io.isoproof.api.MicroOperation restoreOperation(MicroOperation operation) {
+    return operation instanceof MicroOperation.Append append
+        ? new io.isoproof.api.MicroOperation.Append(append.key(), append.value())
+        : new io.isoproof.api.MicroOperation.Read(operation.key());
   }
 
   /** The process has a client for each node, which forwards its transactions to the primary. */
@@ -287,6 +301,19 @@ final class SimulatedWorker extends SimulatedProcess {
     sweptKeyCount += committed && sweepKind != SweepKind.NONE ? reply.operations().size() : 0;
   }
 
+  private boolean isRecordingStalled() {
+    return simulator.getNowMillis() - recordingMillis > 1_000;
+  }
+
+  private void takeCounts() {
+    if (isRunningWorkload()) {
+      stopping |= activityTracker.hasDurationElapsed();
+      activityTracker
+          .takeCounts(batchCount > 0 && !isRecordingStalled())
+          .ifPresent(counts -> unrecordedActivities.add(new CountsRecorded(streamId, counts)));
+    }
+  }
+
   private void printStatus() {
     nextStatusMillis = simulator.getNowMillis() + 1_000;
     WorkerStatus.Phase phase =
@@ -295,7 +322,7 @@ final class SimulatedWorker extends SimulatedProcess {
           case WorkerRequest.Start _ -> WorkerStatus.Phase.RUNNING;
           default -> WorkerStatus.Phase.SWEEPING;
         };
-    boolean stalled = simulator.getNowMillis() - recordingMillis > 1_000;
+    boolean stalled = isRecordingStalled();
     long recordedCount = okCount + failCount;
     WorkerStatus status =
         new WorkerStatus(
@@ -315,19 +342,11 @@ final class SimulatedWorker extends SimulatedProcess {
             /* majorityReplied= */ throttled || !stalled,
             workloadOkCount,
             machine.getClockMillis(),
-            activityTracker == null
-                ? 0
-                : activityTracker.computeWorkloadMillis(machine.getClockMillis()),
+            activityTracker == null ? 0 : activityTracker.readWorkloadMillis(),
             hasReceivedRequest,
             batchCount,
             isDriverLoaded() ? driverLoadMillis : null);
-    if (activityTracker != null) {
-      stopping |= activityTracker.isOverdue(status);
-      activityTracker
-          .addStatus(status, readOkCount)
-          .ifPresent(
-              activity -> unrecordedActivities.add(new ActivityRecorded(streamId, activity)));
-    }
+    takeCounts();
     output.accept(status);
   }
 }

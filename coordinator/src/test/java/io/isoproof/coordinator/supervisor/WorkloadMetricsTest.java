@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
@@ -15,18 +14,31 @@ class WorkloadMetricsTest {
   private final WorkloadMetrics metrics = new WorkloadMetrics();
 
   private void addStatus(long okCount, long nowMillis, long... latenciesMicros) {
-    addStatus(WorkerStatus.Phase.RUNNING, okCount, nowMillis, latenciesMicros);
-  }
-
-  private void addStatus(
-      WorkerStatus.Phase phase, long okCount, long nowMillis, long... latenciesMicros) {
     Histogram latencies = new Histogram(Histograms.SIGNIFICANT_DIGITS);
     LongStream.of(latenciesMicros).forEach(latencies::recordValue);
     String histogram = Histograms.encodeHistogram(latencies);
     metrics.addStatus(
         new WorkerStatus(
-            0, phase, null, okCount, 0, 0, okCount, 0, 0, histogram, histogram, null, false, true,
-            okCount, nowMillis, 0, true, 1, 0L),
+            0,
+            WorkerStatus.Phase.RUNNING,
+            null,
+            okCount,
+            0,
+            0,
+            okCount,
+            0,
+            0,
+            histogram,
+            histogram,
+            null,
+            false,
+            true,
+            okCount,
+            nowMillis,
+            0,
+            true,
+            1,
+            0L),
         nowMillis);
   }
 
@@ -52,26 +64,6 @@ class WorkloadMetricsTest {
   }
 
   @Test
-  void transactionsOfTheSweepDoNotMarkAProcessAsRunning() {
-    addStatus(WorkerStatus.Phase.IDLE, 10, 1_000);
-    assertThat(metrics.takeClusterProgress(1).getFirst().runningProcessCount()).isEqualTo(1);
-    addStatus(WorkerStatus.Phase.SWEEPING, 20, 2_000);
-    assertThat(metrics.takeClusterProgress(1).getFirst().runningProcessCount()).isZero();
-  }
-
-  /** A sample describes the time from 2 s to 1 s before it. */
-  @Test
-  void statusesThatASampleCanDateWithinAPauseDoNotMarkAProcessAsRunning() {
-    List<Integer> runningCounts = new ArrayList<>();
-    for (long nowMillis : new long[] {1_000, 3_500, 4_500, 5_500}) {
-      addStatus(nowMillis, nowMillis);
-      runningCounts.add(metrics.takeClusterProgress(1).getFirst().runningProcessCount());
-    }
-
-    assertThat(runningCounts).containsExactly(1, 0, 0, 1);
-  }
-
-  @Test
   void resentStatusesAreCountedOnce() {
     LongStream.of(100, 250, 100, 250, 300).forEach(okCount -> addStatus(okCount, 0));
     assertThat(metrics.takeCounts(333).okCount() + metrics.takeCounts(5_000).okCount())
@@ -89,16 +81,6 @@ class WorkloadMetricsTest {
     addStatus(100, 100);
 
     assertThat(metrics.computeRecordedTotal()).isEqualTo(5_100);
-  }
-
-  @Test
-  void appendsThatAnAgentQueuedWithoutACoordinatorHaveNoSample() {
-    metrics.addInheritedStream(0, 0);
-    LongStream.of(100, 200, 300).forEach(okCount -> addStatus(okCount, 0));
-    assertThat(metrics.takeCounts(1_000).appendOkCount()).isZero();
-
-    addStatus(350, 1_000);
-    assertThat(metrics.takeCounts(2_000).appendOkCount()).isEqualTo(50);
   }
 
   @Test

@@ -9,7 +9,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.transport.Json;
-import io.isoproof.workload.WorkerActivity;
+import io.isoproof.workload.WorkerCounts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlRecord.AgentLocated.class),
   @JsonSubTypes.Type(ControlRecord.RecorderReplaced.class),
   @JsonSubTypes.Type(ControlRecord.WorkerAssigned.class),
+  @JsonSubTypes.Type(ControlRecord.CountsRecorded.class),
   @JsonSubTypes.Type(ControlRecord.ActivityRecorded.class),
   @JsonSubTypes.Type(ControlRecord.ProcessExited.class),
   @JsonSubTypes.Type(ControlRecord.DatabaseInterrupted.class),
@@ -63,6 +64,7 @@ public sealed interface ControlRecord
         ControlRecord.AgentLocated,
         ControlRecord.RecorderReplaced,
         ControlRecord.WorkerAssigned,
+        ControlRecord.CountsRecorded,
         ControlRecord.ActivityRecorded,
         ControlRecord.ProcessExited,
         ControlRecord.DatabaseInterrupted,
@@ -207,6 +209,9 @@ public sealed interface ControlRecord
       implements ControlRecord {}
 
   /** A record that the worker process with {@code streamId} wrote to its own stream. */
+  record CountsRecorded(int streamId, WorkerCounts counts) implements ControlRecord {}
+
+  /** What earlier releases recorded instead of {@link CountsRecorded}. */
   record ActivityRecorded(int streamId, WorkerActivity activity) implements ControlRecord {}
 
   /**

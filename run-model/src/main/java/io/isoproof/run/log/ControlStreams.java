@@ -5,7 +5,8 @@ import io.isoproof.history.digest.DigestRecord;
 import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
-import io.isoproof.workload.WorkerActivity;
+import io.isoproof.run.log.ControlRecord.CountsRecorded;
+import io.isoproof.workload.WorkerCounts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,13 +28,12 @@ public final class ControlStreams {
   /** As {@link #readRecords}. For a growing history, it decodes only the new records. */
   public List<ControlRecord> decodeRecords(HistorySource history) {
     Map<Integer, List<String>> streams = new HashMap<>();
-    List<ControlRecord> activities = new ArrayList<>();
+    List<io.isoproof.history.ControlRecord> workerRecords = new ArrayList<>();
     for (var record : history.getControlRecords()) {
       if (StreamIds.isControl(record.stream())) {
         streams.computeIfAbsent(record.stream(), _ -> new ArrayList<>()).add(record.json());
       } else if (!DigestRecord.isDigestRecord(record)) {
-        activities.add(
-            new ActivityRecorded(record.stream(), WorkerActivity.decodeJson(record.json())));
+        workerRecords.add(record);
       }
     }
     SortedMap<Integer, List<String>> streamsByEpoch = new TreeMap<>();
@@ -48,8 +48,14 @@ public final class ControlStreams {
     return Stream.concat(
             streamsByEpoch.values().stream().flatMap(List::stream).toList().parallelStream()
                 .map(json -> recordsByJson.computeIfAbsent(json, ControlRecord::decodeJson)),
-            activities.stream())
+            workerRecords.parallelStream().map(ControlStreams::decodeWorkerRecord))
         .toList();
+  }
+
+  private static ControlRecord decodeWorkerRecord(io.isoproof.history.ControlRecord record) {
+    return WorkerCounts.isCountsRecord(record.json())
+        ? new CountsRecorded(record.stream(), WorkerCounts.decodeJson(record.json()))
+        : new ActivityRecorded(record.stream(), WorkerActivity.decodeJson(record.json()));
   }
 
   /** Returns whether an export carries {@code json} instead of its run's log. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param okCount the commits in the interval; the other two counts also cover the interval only
  * @param recordedTotal the completions that workers have seen a majority acknowledge, so far
  * @param recordingLatency from sending a batch until a majority has acknowledged it
- * @param clusters one entry for each cluster under test
+ * @param clusters empty, except in the log of an earlier release, whose coverage depends on it
  */
 public record MetricsSample(
     long timeMillis,
@@ -35,7 +35,7 @@ public record MetricsSample(
   }
 
   /**
-   * What the workers of one cluster did in the interval.
+   * What the workers of one cluster did in the interval, as earlier releases logged it.
    *
    * @param appendOkCount the commits of transactions that have an append
    * @param runningProcessCount the worker processes that reported that they run the workload and

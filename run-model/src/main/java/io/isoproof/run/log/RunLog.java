@@ -6,6 +6,7 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
+import io.isoproof.run.log.ControlRecord.CountsRecorded;
 import io.isoproof.run.log.ControlRecord.DatabaseInterrupted;
 import io.isoproof.run.log.ControlRecord.LogsSearched;
 import io.isoproof.run.log.ControlRecord.PhaseStarted;
@@ -27,8 +28,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the control streams say about a run. Immutable after construction. */
@@ -42,6 +45,7 @@ public final class RunLog {
   private final Map<String, String> directoriesByAgent = new HashMap<>();
   private final List<RecorderReplaced> recorderReplacements = new ArrayList<>();
   private final List<WorkerAssigned> workerAssignments = new ArrayList<>();
+  private final List<CountsRecorded> counts = new ArrayList<>();
   private final List<ActivityRecorded> activities = new ArrayList<>();
   private final List<ProcessExited> processExits = new ArrayList<>();
   private final Set<List<?>> exitKeys = new HashSet<>();
@@ -109,6 +113,11 @@ public final class RunLog {
     return findRunStart().filter(start -> start.rulesVersion() == 0).isPresent();
   }
 
+  /** Returns whether the run predates {@link CountsRecorded}. */
+  public boolean hasReleasedCounts() {
+    return !activities.isEmpty() || !(samples.isEmpty() || samples.getFirst().clusters().isEmpty());
+  }
+
   /** Returns whether the log was read from a history that {@link HistorySource#lacksSeal}. */
   public boolean lacksSeal() {
     return lacksSeal;
@@ -172,6 +181,7 @@ public final class RunLog {
       case ClusterStartEnded end -> startsByClusterIndex.put(end.clusterIndex(), end);
       case RecorderReplaced replacement -> recorderReplacements.add(replacement);
       case WorkerAssigned assignment -> workerAssignments.add(assignment);
+      case CountsRecorded recorded -> counts.add(recorded);
       case ActivityRecorded activity -> activities.add(activity);
       case NodeChanged change -> applyNodeChange(change);
       case ProcessExited exit when exit.role() == TargetRole.DATABASE ->
@@ -289,6 +299,10 @@ public final class RunLog {
     return Collections.unmodifiableList(workerAssignments);
   }
 
+  public List<CountsRecorded> getCounts() {
+    return Collections.unmodifiableList(counts);
+  }
+
   public List<ActivityRecorded> getActivities() {
     return Collections.unmodifiableList(activities);
   }
@@ -364,11 +378,16 @@ public final class RunLog {
   public long getWorkloadMillis() {
     // A worker process that has learned of the end records activity until its last transaction
     // ends.
-    return activities.stream()
-        .filter(
-            recorded -> !hasMeasuredEarlyEnd || unreachableStreamIds.contains(recorded.streamId()))
-        .flatMap(recorded -> recorded.activity().periods().stream())
-        .mapToLong(period -> Math.min(period.endMillis(), maxWorkloadMillis))
+    IntPredicate mayExtend = id -> !hasMeasuredEarlyEnd || unreachableStreamIds.contains(id);
+    return LongStream.concat(
+            counts.stream()
+                .filter(recorded -> mayExtend.test(recorded.streamId()))
+                .mapToLong(recorded -> recorded.counts().computeRunningEndMillis()),
+            activities.stream()
+                .filter(recorded -> mayExtend.test(recorded.streamId()))
+                .flatMap(recorded -> recorded.activity().periods().stream())
+                .mapToLong(WorkerActivity.Period::endMillis))
+        .map(endMillis -> Math.min(endMillis, maxWorkloadMillis))
         .reduce(workloadMillis, Math::max);
   }
 

@@ -2,14 +2,13 @@ package io.isoproof.run.outcome;
 
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
-import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
+import io.isoproof.run.log.PlanPass;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
-import io.isoproof.workload.WorkerActivity.Level;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -62,17 +61,12 @@ record ClusterWorkload(
     Map<Integer, List<PlannedFault>> faultsByClusterNumber =
         listPlannedFaults(configuration, log, duration).stream()
             .collect(Collectors.groupingBy(fault -> fault.schedule.specification().cluster()));
-    Map<Integer, List<ActivityRecorded>> activitiesByCluster = groupActivities(configuration, log);
     List<String> allNodes = configuration.listProcessNames(TargetRole.DATABASE);
     List<ClusterWorkload> workloads = new ArrayList<>();
-    for (int index = 0; index < configuration.database().countClusters(); index++) {
-      List<ActivityRecorded> activities = activitiesByCluster.getOrDefault(index, List.of());
-      WorkloadTimeline timeline =
-          new WorkloadTimeline(
-              log.getSamples(),
-              activities.stream().map(ActivityRecorded::activity).toList(),
-              index,
-              duration.actualMillis());
+    for (ClusterTimelines timelines :
+        ClusterTimelines.groupRecords(configuration, log, duration.actualMillis())) {
+      int index = timelines.clusterIndex();
+      WorkloadTimeline timeline = timelines.createTimeline();
       workloads.add(
           new ClusterWorkload(
               configuration,
@@ -87,7 +81,7 @@ record ClusterWorkload(
               timeline,
               log.getEndedPasses().isEmpty()
                   ? List.of(timeline)
-                  : PassTimelines.listTimelines(log, activities, index, duration.actualMillis())));
+                  : timelines.createPassTimelines()));
     }
     return workloads;
   }
@@ -137,10 +131,10 @@ record ClusterWorkload(
 
   private static boolean isDelayedPastWorkload(
       ScheduledFault fault, FaultRecord record, RunDuration duration) {
-    // The lateness is an upper bound, and the workload's end is known to a report's delay.
+    // The lateness is an upper bound, and the workload's end is known to one second.
     return record.timing() != null
         && fault.startMillis() + record.timing().applicationLatenessMillis()
-            > duration.actualMillis() + WorkloadTimeline.REPORT_DELAY_MILLIS;
+            > duration.actualMillis() + WorkloadTimeline.RESOLUTION_MILLIS;
   }
 
   private static long measureDurationMillis(
@@ -156,22 +150,6 @@ record ClusterWorkload(
     return Math.min(fault.durationMillis() + marginMillis, healMillis - fault.startMillis());
   }
 
-  private static Map<Integer, List<ActivityRecorded>> groupActivities(
-      TestConfiguration configuration, RunLog log) {
-    Map<Integer, Integer> clusterIndexByStream = new HashMap<>();
-    log.getWorkerAssignments()
-        .forEach(
-            assignment ->
-                clusterIndexByStream.put(
-                    assignment.streamId(),
-                    configuration.computeClusterShare(assignment.processIndex()).clusterIndex()));
-    int defaultIndex = configuration.database().countClusters() == 1 ? 0 : -1;
-    return log.getActivities().stream()
-        .collect(
-            Collectors.groupingBy(
-                record -> clusterIndexByStream.getOrDefault(record.streamId(), defaultIndex)));
-  }
-
   /** Returns the timeline of the pass in which the fault {@code faultId} took effect. */
   WorkloadTimeline selectTimeline(int faultId) {
     return passTimelines.get(
@@ -183,18 +161,10 @@ record ClusterWorkload(
 
   /** The commits of one pass do not shorten an outage of another. */
   long computeLongestOutageMillis() {
-    int processCount = countProcesses();
     return passTimelines.stream()
-        .mapToLong(pass -> pass.computeLongestOutageMillis(processCount))
+        .mapToLong(WorkloadTimeline::computeLongestOutageMillis)
         .max()
         .orElseThrow();
-  }
-
-  int countProcesses() {
-    return configuration
-        .database()
-        .selectClusterPart(configuration.listProcessNames(TargetRole.WORKER), clusterIndex)
-        .size();
   }
 
   /** Returns the cluster as the subject of a sentence. */
@@ -217,7 +187,7 @@ record ClusterWorkload(
     String start = Quantities.formatMillis(outage.startMillis());
     String end = Quantities.formatMillis(outage.endMillis());
     boolean isFinal = outage.endMillis() == duration.actualMillis();
-    long runningMillis = timeline.measureActivityMillis(outage, Level.RUNNING);
+    long runningMillis = timeline.measureRunningMillis(outage);
     if (!Coverage.isMajority(runningMillis, outage.getLengthMillis())) {
       return "had no running worker for most of the time from " + start + " to " + end;
     }
@@ -235,8 +205,7 @@ record ClusterWorkload(
         .filter(PlannedFault::effective)
         .filter(
             fault ->
-                fault.schedule.startMillis()
-                    <= elapsedMillis + WorkloadTimeline.REPORT_DELAY_MILLIS)
+                fault.schedule.startMillis() <= elapsedMillis + WorkloadTimeline.RESOLUTION_MILLIS)
         .findFirst()
         .map(
             fault ->

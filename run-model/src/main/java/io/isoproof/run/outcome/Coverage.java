@@ -5,7 +5,6 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.ClusterWorkload.PlannedFault;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
-import io.isoproof.workload.WorkerActivity.Level;
 import io.isoproof.workload.WorkloadOptions;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,8 @@ import java.util.TreeMap;
  * @param effectiveFaultCount those that took effect while workers ran
  * @param effectiveFaultCountByKind the same for each kind that was planned, skipped or not
  * @param appendOkCount the committed transactions of the workload that have an append
- * @param longestOutageMillis the longest time for which workers ran and no append committed
+ * @param longestOutageMillis the longest time for which workers ran and no append committed. Below
+ *     1,000, it is a lower bound
  */
 public record Coverage(
     long windowCount,
@@ -43,9 +43,9 @@ public record Coverage(
     WorkloadOptions options = workload.configuration().workload().options();
     // A stop can come between a fault's start and its confirmation.
     long dueMillis =
-        duration.computeJudgedMillis()
+        duration.computeEvaluatedMillis()
             - (duration.stoppedByUser() ? WorkloadTimeline.MIN_OBSERVED_MILLIS : 0);
-    boolean excusesSkips = RunEvidence.excusesSkips(workload.log());
+    boolean allowsSkippedFaults = RunEvidence.allowsSkippedFaults(workload.log());
     IntervalSet faultTimes =
         workload.log().hasReleasedRules()
             ? new IntervalSet()
@@ -64,7 +64,7 @@ public record Coverage(
                   options.timeoutMillis())
               && !isDelayedPastLoad(fault, workload);
       if (schedule.specification().role() == TargetRole.DATABASE
-          && !(fault.skipped() && excusesSkips)
+          && !(fault.skipped() && allowsSkippedFaults)
           && (effective || schedule.startMillis() < dueMillis)) {
         plannedCount += fault.skipped() ? 0 : 1;
         effectiveCountByKind.merge(fault.kind().toString(), effective ? 1L : 0L, Long::sum);
@@ -72,16 +72,11 @@ public record Coverage(
     }
     CoverageWindows.Windows windows = CoverageWindows.listWindows(workload);
     double minAppendCount =
-        computeMinAppendRate(workload.configuration()) * windows.unexcusedMillis() / 1_000;
-    IntervalSet outages = timeline.findTimesWithoutCommits(workload.countProcesses());
+        computeMinAppendRate(workload.configuration()) * windows.eligibleMillis() / 1_000;
     return new Coverage(
         windows.intervals().size(),
-        windows.intervals().stream()
-            .filter(window -> timeline.countAppends(window) >= minAppendCount)
-            .filter(window -> timeline.hasActivity(window, Level.APPENDS_COMMITTED))
-            .filter(window -> outages.measureOverlapMillis(window) < window.getLengthMillis())
-            .filter(window -> options.readFraction() == 0 || !timeline.lacksReads(window))
-            .count(),
+        timeline.countCommittingWindows(
+            windows.intervals(), minAppendCount, options.readFraction() != 0),
         plannedCount,
         effectiveCountByKind.values().stream().mapToLong(Long::longValue).sum(),
         workload.faults().stream().filter(PlannedFault::skipped).count(),
@@ -111,19 +106,17 @@ public record Coverage(
     long startMillis =
         Math.min(
             fault.startMillis(),
-            workloadMillis - WorkloadTimeline.REPORT_DELAY_MILLIS - observedMillis);
+            workloadMillis - WorkloadTimeline.RESOLUTION_MILLIS - observedMillis);
     long endMillis =
         fault.startMillis()
-            + Math.max(
-                observedMillis, fault.durationMillis() - WorkloadTimeline.REPORT_DELAY_MILLIS);
+            + Math.max(observedMillis, fault.durationMillis() - WorkloadTimeline.RESOLUTION_MILLIS);
     Interval interval = new Interval(startMillis, endMillis);
     Interval blocked = faultTimes.extendInterval(interval, fault.startMillis());
-    return timeline.hasActivity(interval, Level.RUNNING)
-        && timeline.hasActivity(
+    return timeline.measureRunningMillis(interval) > 0
+        && timeline.hasEndedTransaction(
             new Interval(
                 Math.min(blocked.startMillis() - observedMillis, workloadMillis - timeoutMillis),
-                Math.min(blocked.endMillis(), workloadMillis) + timeoutMillis),
-            Level.TRANSACTIONS_ENDED);
+                Math.min(blocked.endMillis(), workloadMillis) + timeoutMillis));
   }
 
   /** Returns whether the fault was late, and no worker ran near the time of its effect. */
@@ -132,13 +125,13 @@ public record Coverage(
     long effectMillis =
         Math.min(
             fault.schedule().startMillis() + fault.latenessMillis(),
-            workload.duration().actualMillis() - WorkloadTimeline.REPORT_DELAY_MILLIS);
+            workload.duration().actualMillis() - WorkloadTimeline.RESOLUTION_MILLIS);
     return fault.latenessMillis() > marginMillis
-        && !workload
-            .selectTimeline(fault.id())
-            .hasActivity(
-                new Interval(effectMillis - marginMillis, effectMillis + marginMillis),
-                Level.RUNNING);
+        && workload
+                .selectTimeline(fault.id())
+                .measureRunningMillis(
+                    new Interval(effectMillis - marginMillis, effectMillis + marginMillis))
+            == 0;
   }
 
   /** Returns the sums of the counts, and the longer outage. */
@@ -185,15 +178,15 @@ public record Coverage(
   /**
    * Returns how too few of the whole run's faults took effect, if so.
    *
-   * @param excusesSkips see {@link RunEvidence#excusesSkips}
+   * @param allowsSkippedFaults see {@link RunEvidence#allowsSkippedFaults}
    */
-  Optional<String> findInsufficientFaults(boolean excusesSkips) {
+  Optional<String> findInsufficientFaults(boolean allowsSkippedFaults) {
     String advice = ". Read each fault's detail in results.json, and run 'isoproof doctor'.";
     long scheduledCount = plannedFaultCount + skippedFaultCount;
     if (scheduledCount > 0 && !isMajority(effectiveFaultCount, plannedFaultCount)) {
       return Optional.of("Only " + formatFaults() + advice);
     }
-    if (!excusesSkips
+    if (!allowsSkippedFaults
         && 4 * effectiveFaultCount < scheduledCount
         && effectiveFaultCount < SUFFICIENT_EFFECTIVE_FAULT_COUNT) {
       return Optional.of(
@@ -220,7 +213,14 @@ public record Coverage(
             plannedFaultCount + skippedFaultCount == 0
                 ? "no database fault was planned"
                 : formatFaults(),
-            Quantities.formatMillis(longestOutageMillis));
+            formatLongestOutage());
+  }
+
+  /** Returns the length of the longest outage, which is only a lower bound below one second. */
+  public String formatLongestOutage() {
+    return longestOutageMillis < WorkloadTimeline.RESOLUTION_MILLIS
+        ? "under " + Quantities.formatMillis(WorkloadTimeline.RESOLUTION_MILLIS)
+        : Quantities.formatMillis(longestOutageMillis);
   }
 
   private String formatFaults() {

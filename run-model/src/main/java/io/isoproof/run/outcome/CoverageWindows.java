@@ -10,38 +10,39 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Splits a plan into windows that each have the same amount of unexcused time. Time under a fault
- * is excused, so that a database may be unavailable during every fault, but only up to half of the
+ * Splits a plan into windows that each have the same amount of eligible time. Time under a fault is
+ * excluded, so that a database may be unavailable during every fault, but only up to half of the
  * run (journal/run-coverage.md).
  */
 final class CoverageWindows {
-  static final long MIN_UNEXCUSED_MILLIS = 4_000;
+  static final long MIN_ELIGIBLE_MILLIS = 4_000;
   private static final int CYCLES_PER_WINDOW = 3;
 
   /** A plan with few cycles gets this many windows, if it is long enough. */
   private static final int MIN_WINDOW_COUNT = 4;
 
-  /** Consecutive windows, each with {@code unexcusedMillis}. */
-  record Windows(List<Interval> intervals, double unexcusedMillis) {}
+  /** Consecutive windows, each with {@code eligibleMillis}. */
+  record Windows(List<Interval> intervals, double eligibleMillis) {}
 
   private CoverageWindows() {}
 
-  /** Returns consecutive windows up to the end of the judged time. */
+  /** Returns consecutive windows up to the end of the evaluated time. */
   static Windows listWindows(ClusterWorkload workload) {
-    long durationMillis = workload.duration().computeJudgedMillis();
-    List<Interval> faultFree = collectFaultTimes(workload).listGaps(durationMillis);
+    long durationMillis = workload.duration().computeEvaluatedMillis();
+    List<Interval> faultFree =
+        collectFaultTimes(workload).listGaps(new Interval(0, durationMillis));
     long faultMillis =
         durationMillis - faultFree.stream().mapToLong(Interval::getLengthMillis).sum();
-    long excusedMillis = Math.min(faultMillis, durationMillis / 2);
-    long totalMillis = durationMillis - excusedMillis;
-    long count = totalMillis / MIN_UNEXCUSED_MILLIS;
+    long excludedMillis = Math.min(faultMillis, durationMillis / 2);
+    long totalMillis = durationMillis - excludedMillis;
+    long count = totalMillis / MIN_ELIGIBLE_MILLIS;
     if (faultMillis > 0) {
       long countByCycles = Math.max(MIN_WINDOW_COUNT, faultFree.size() / CYCLES_PER_WINDOW);
       long recoveryMillis = workload.configuration().timeouts().recovery().toMillis();
       count = Math.min(count, Math.max(countByCycles, totalMillis / recoveryMillis));
     }
     // With an odd count, commits that end before half of the plan could reach a majority.
-    // Only a plan that is too short for a report in each half has a single window.
+    // Only a plan that is too short for a record in each half has a single window.
     boolean allowsOneWindow =
         durationMillis < 2 * WorkloadTimeline.MIN_OBSERVED_MILLIS
             || workload.log().hasReleasedRules();
@@ -49,8 +50,8 @@ final class CoverageWindows {
     int firstIndex = count < 2 && !allowsOneWindow ? 1 : 0;
     count = Math.max(allowsOneWindow ? 1 : 2, count - count % 2);
 
-    // Each fault is excused in the same proportion.
-    double faultWeight = 1 - (double) excusedMillis / Math.max(1, faultMillis);
+    // Each fault is excluded in the same proportion.
+    double faultWeight = 1 - (double) excludedMillis / Math.max(1, faultMillis);
     double windowMillis = (double) totalMillis / count;
     List<Long> boundaries = new ArrayList<>();
     faultFree.forEach(free -> boundaries.addAll(List.of(free.startMillis(), free.endMillis())));

@@ -26,7 +26,7 @@ final class HealthChecks {
       checks.add(ConvergenceCheck.evaluateCheck(log, includedNodes));
     }
     if (settings.maxOutage() != null) {
-      checks.add(checkOutage(coverage.longestOutageMillis(), settings.maxOutage()));
+      checks.add(checkOutage(coverage, settings.maxOutage()));
     }
     if (!settings.logPatterns().isEmpty()) {
       checks.add(LogPatternCheck.evaluateCheck(log, includedNodes));
@@ -34,13 +34,16 @@ final class HealthChecks {
     return checks;
   }
 
-  private static HealthCheck checkOutage(long outageMillis, Duration limit) {
+  private static HealthCheck checkOutage(Coverage coverage, Duration limit) {
+    boolean hasFailed = coverage.longestOutageMillis() > limit.toMillis();
     String detail =
         "the longest outage took %s, and the limit is %s"
-            .formatted(Quantities.formatMillis(outageMillis), Quantities.formatDuration(limit));
+            .formatted(
+                hasFailed
+                    ? Quantities.formatMillis(coverage.longestOutageMillis())
+                    : coverage.formatLongestOutage(),
+                Quantities.formatDuration(limit));
     return new HealthCheck(
-        "max-outage",
-        outageMillis > limit.toMillis() ? HealthCheck.Status.FAILED : HealthCheck.Status.PASSED,
-        detail);
+        "max-outage", hasFailed ? HealthCheck.Status.FAILED : HealthCheck.Status.PASSED, detail);
   }
 }

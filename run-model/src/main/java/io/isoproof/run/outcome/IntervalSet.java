@@ -24,14 +24,8 @@ final class IntervalSet {
     startByEndMillis.put(endMillis, startMillis);
   }
 
-  void addIntervals(List<Interval> intervals) {
-    intervals.forEach(interval -> addInterval(interval.startMillis(), interval.endMillis()));
-  }
-
-  List<Interval> listIntervals() {
-    return startByEndMillis.entrySet().stream()
-        .map(entry -> new Interval(entry.getValue(), entry.getKey()))
-        .toList();
+  void addInterval(Interval interval) {
+    addInterval(interval.startMillis(), interval.endMillis());
   }
 
   /** Returns {@code interval}, extended by the part of this set that contains {@code millis}. */
@@ -44,29 +38,39 @@ final class IntervalSet {
             Math.max(interval.endMillis(), part.getKey()));
   }
 
+  boolean overlapsInterval(Interval interval) {
+    return measureOverlapMillis(interval) > 0;
+  }
+
   long measureOverlapMillis(Interval interval) {
-    long overlapMillis = 0;
+    return listOverlaps(interval).stream().mapToLong(Interval::getLengthMillis).sum();
+  }
+
+  /** Returns the parts of {@code interval} that are in this set, in order. */
+  List<Interval> listOverlaps(Interval interval) {
+    List<Interval> overlaps = new ArrayList<>();
     for (Map.Entry<Long, Long> entry :
         startByEndMillis.tailMap(interval.startMillis(), false).entrySet()) {
       if (entry.getValue() >= interval.endMillis()) {
         break;
       }
-      overlapMillis +=
-          Math.min(entry.getKey(), interval.endMillis())
-              - Math.max(entry.getValue(), interval.startMillis());
+      overlaps.add(
+          new Interval(
+              Math.max(entry.getValue(), interval.startMillis()),
+              Math.min(entry.getKey(), interval.endMillis())));
     }
-    return overlapMillis;
+    return overlaps;
   }
 
-  /** Returns the intervals from 0 to {@code endMillis} that are not in this set, in order. */
-  List<Interval> listGaps(long endMillis) {
+  /** Returns the parts of {@code interval} that are not in this set, in order. */
+  List<Interval> listGaps(Interval interval) {
     List<Interval> gaps = new ArrayList<>();
-    long startMillis = 0;
-    for (Map.Entry<Long, Long> entry : startByEndMillis.entrySet()) {
-      gaps.add(new Interval(startMillis, Math.min(endMillis, entry.getValue())));
-      startMillis = entry.getKey();
+    long startMillis = interval.startMillis();
+    for (Interval overlap : listOverlaps(interval)) {
+      gaps.add(new Interval(startMillis, overlap.startMillis()));
+      startMillis = overlap.endMillis();
     }
-    gaps.add(new Interval(startMillis, endMillis));
+    gaps.add(new Interval(startMillis, interval.endMillis()));
     gaps.removeIf(gap -> gap.getLengthMillis() <= 0);
     return gaps;
   }

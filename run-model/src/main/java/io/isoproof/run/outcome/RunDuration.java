@@ -30,7 +30,7 @@ public record RunDuration(
   }
 
   /** Returns the part of the plan against which coverage is measured. */
-  long computeJudgedMillis() {
+  long computeEvaluatedMillis() {
     return stoppedByUser ? actualMillis : plannedMillis;
   }
 

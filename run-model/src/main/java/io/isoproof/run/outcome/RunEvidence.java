@@ -57,7 +57,7 @@ public record RunEvidence(
                   .formatted(untested.size(), clusters.size())));
     }
     coverage
-        .findInsufficientFaults(excusesSkips(log))
+        .findInsufficientFaults(allowsSkippedFaults(log))
         .map(Finding::createUnknown)
         .ifPresent(findings::add);
     findStuckFaults(log.getStuckFaults()).ifPresent(findings::add);
@@ -71,7 +71,7 @@ public record RunEvidence(
   }
 
   /** A stuck fault that fails the run explains the skips. Earlier releases had no floor on them. */
-  static boolean excusesSkips(RunLog log) {
+  static boolean allowsSkippedFaults(RunLog log) {
     return log.hasReleasedRules() || log.getStuckFaults().stream().anyMatch(RunEvidence::failsRun);
   }
 

@@ -33,8 +33,8 @@ import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
-import io.isoproof.workload.WorkerActivity;
-import io.isoproof.workload.WorkerActivity.Level;
+import io.isoproof.workload.WorkerCounts;
+import io.isoproof.workload.WorkerCounts.AppendSpan;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -69,8 +69,7 @@ class CheckOutcomeTest {
     return CheckOutcome.decideOutcome(result, run.createLog());
   }
 
-  private static CheckOutcome verifyOutcome(
-      LoggedRun run, int expectedExitCode, String expectedReason) {
+  static CheckOutcome verifyOutcome(LoggedRun run, int expectedExitCode, String expectedReason) {
     CheckOutcome outcome = decideOutcome(run, Verdict.VALID);
     assertThat(outcome.kind().getExitCode()).as("%s", outcome).isEqualTo(expectedExitCode);
     assertThat(outcome.result().verdict())
@@ -79,7 +78,7 @@ class CheckOutcomeTest {
     return outcome;
   }
 
-  private static CheckOutcome verifyPass(LoggedRun run) {
+  static CheckOutcome verifyPass(LoggedRun run) {
     return verifyOutcome(run, 0, "Checked.");
   }
 
@@ -144,48 +143,49 @@ class CheckOutcomeTest {
   }
 
   @Test
-  void sampleAfterAStallOfTheCoordinatorDoesNotCoverAnOutage() {
-    LoggedRun run = new LoggedRun("faults=none");
-    run.appendsCommit = second -> second < 5 || second >= 55;
-    run.coordinatorRuns = run.appendsCommit;
-    run.sampleIntervalMillis = second -> second == 55 ? 51_000 : 1_000;
-    verifyOutcome(run, 2, "committed appends and reads in only");
-  }
-
-  @Test
   void commitsThatMayFollowTheFinalHealCoverNoWindow() {
     LoggedRun run =
         new LoggedRun("duration=16s", "faults.schedule=[{at: 1s, duration: 15s, kind: pause}]");
     run.appendsCommit = second -> second < 1;
-    run.addRecord(createActivity(15_500, 16_500, Level.APPENDS_COMMITTED, 100));
+    run.addRecord(createCounts(0, 15_500, 16_500, new AppendSpan(16_000, 16_500, 100)));
     verifyOutcome(run, 2, "appends and reads in only 1 of the plan's 2 windows");
   }
 
   @ParameterizedTest
   @CsvSource({"500, 0", "1000, 0", "2000, 0", "3000, 0", "6000, 2"})
-  void reportThatEndsAfterTheWorkloadCountsOnlyInAShortPlan(long durationMillis, int exitCode) {
+  void commitsAfterTheWorkloadCountOnlyInAShortPlan(long durationMillis, int exitCode) {
     LoggedRun run = new LoggedRun("faults=none", "duration=" + durationMillis + "ms");
     run.appendsCommit = _ -> false;
     run.addRecord(
-        createActivity(durationMillis - 500, durationMillis + 500, Level.APPENDS_COMMITTED, 100));
+        createCounts(
+            0,
+            durationMillis - 500,
+            durationMillis + 500,
+            new AppendSpan(durationMillis, durationMillis + 500, 100)));
     verifyOutcome(run, exitCode, "Checked.");
   }
 
   @Test
   void workerThatIsSlowToStopDoesNotProlongAStoppedRun() {
     LoggedRun run = new LoggedRun("faults=none").endEarly(10, "a stop was requested", true);
-    run.addRecord(createActivity(10_000, 30_000, Level.RUNNING, 0));
+    run.addRecord(createCounts(0, 10_000, 30_000));
     assertThat(run.createLog().getWorkloadMillis()).isEqualTo(10_000);
   }
 
-  private static ControlRecord createActivity(
-      long startMillis, long endMillis, Level level, int appendOkCount) {
-    return new ControlRecord.ActivityRecorded(
-        0,
-        new WorkerActivity(
-            List.of(new WorkerActivity.Period(startMillis, endMillis, level, false)),
-            appendOkCount,
-            null));
+  private static ControlRecord createCounts(
+      int streamId, long startMillis, long endMillis, AppendSpan... spans) {
+    long okCount = Stream.of(spans).mapToLong(AppendSpan::okCount).sum();
+    return new ControlRecord.CountsRecorded(
+        streamId,
+        new WorkerCounts(
+            startMillis,
+            endMillis,
+            endMillis - startMillis,
+            okCount,
+            okCount,
+            List.of(spans),
+            List.of(),
+            List.of()));
   }
 
   @Test
@@ -663,13 +663,6 @@ class CheckOutcomeTest {
   }
 
   @Test
-  void samplesSufficeWithoutRecordedActivity() {
-    LoggedRun run = new LoggedRun("health.max-outage=2s");
-    run.activityIsRecorded = _ -> false;
-    verifyPass(run);
-  }
-
-  @Test
   void onlyAbnormalExitsOfNodesAreUnhealthy() {
     verifyPass(
         new LoggedRun()
@@ -706,50 +699,50 @@ class CheckOutcomeTest {
     verifyPass(run);
   }
 
+  @Test
+  void samplesAreNoEvidenceOfCommits() {
+    LoggedRun run = new LoggedRun();
+    run.activityIsRecorded = _ -> false;
+    verifyOutcome(run, 2, "committed appends and reads in only 0 of");
+  }
+
+  /** The second process is dead throughout. */
   @ParameterizedTest
-  @CsvSource({"1, 4400ms, 0", "1, 4399ms, 4", "2, 3s, 0", "2, 2999ms, 4"})
-  void outageIsExactIfEveryProcessHasRecordedItsCommits(
-      int processCount, String limit, int exitCode) {
+  @CsvSource({"4400ms, 0", "4399ms, 4"})
+  void outageLastsFromOneRecordedCommitToTheNext(String limit, int exitCode) {
     LoggedRun run =
-        new LoggedRun(
-            "faults=none", "workload.processes=" + processCount, "health.max-outage=" + limit);
-    run.appendsCommit = second -> second <= 20 || second >= 24;
-    run.listCommitSpans =
-        _ -> List.of(new WorkerActivity.Span(0, 20_200), new WorkerActivity.Span(24_600, 60_000));
+        new LoggedRun("faults=none", "workload.processes=2", "health.max-outage=" + limit);
+    run.appendsCommit = second -> second < 20 || second >= 25;
+    run.addRecord(createCounts(0, 20_000, 21_000, new AppendSpan(20_000, 20_200, 20)));
+    run.addRecord(createCounts(0, 24_000, 25_000, new AppendSpan(24_600, 25_000, 40)));
 
-    assertThat(decideOutcome(run, Verdict.VALID).kind().getExitCode()).isEqualTo(exitCode);
-  }
-
-  /** The third of four windows starts at 11 s, within the last report that has a commit. */
-  @ParameterizedTest
-  @CsvSource({"10900, 2", "11100, 0"})
-  void windowAfterTheLastCommitDoesNotCount(long lastCommitMillis, int expectedExitCode) {
-    LoggedRun run = new LoggedRun("faults=none", "workload.processes=1", "duration=22s");
-    run.appendsCommit = second -> second <= 11;
-    run.listCommitSpans = _ -> List.of(new WorkerActivity.Span(0, lastCommitMillis));
-
-    assertThat(decideOutcome(run, Verdict.VALID).kind().getExitCode()).isEqualTo(expectedExitCode);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"10900, 2", "11100, 0"})
-  void windowAfterTheLastCommitDoesNotCountIfAProcessIsDead(
-      long lastCommitMillis, int expectedExitCode) {
-    LoggedRun run = new LoggedRun("faults=none", "workload.processes=2", "duration=22s");
-    run.appendsCommit = second -> second <= 11;
-    run.listCommitSpans = _ -> List.of(new WorkerActivity.Span(0, lastCommitMillis));
-
-    assertThat(decideOutcome(run, Verdict.VALID).kind().getExitCode()).isEqualTo(expectedExitCode);
+    verifyOutcome(run, exitCode, "Checked.");
   }
 
   @Test
-  void reportWithTheFirstCommitIsNoOutage() {
-    LoggedRun run = new LoggedRun("faults=none", "workload.processes=1", "health.max-outage=2s");
-    run.appendsCommit = second -> second >= 2;
-    run.listCommitSpans =
-        second -> second < 2 ? List.of() : List.of(new WorkerActivity.Span(2_900, 60_000));
+  void outageBelowTheResolutionHasNoLength() {
+    LoggedRun run = new LoggedRun("faults=none", "health.max-outage=2s");
+    run.appendsCommit = second -> second != 20;
+    run.addRecord(createCounts(0, 20_000, 21_000, new AppendSpan(20_008, 21_000, 100)));
 
-    verifyPass(run);
+    RunEvidence evidence = verifyPass(run).run();
+
+    assertThat(evidence.coverage().formatSummary()).endsWith("longest outage under 1s");
+    assertThat(evidence.health())
+        .map(HealthCheck::detail)
+        .contains("the longest outage took under 1s, and the limit is 2s");
+  }
+
+  /** The third of four windows starts at 11 s. The process is killed after its last record. */
+  @ParameterizedTest
+  @CsvSource({"10900, 2", "11100, 0"})
+  void windowAfterTheLastCommitDoesNotCount(long lastCommitMillis, int expectedExitCode) {
+    LoggedRun run = new LoggedRun("faults=none", "workload.processes=2", "duration=22s");
+    run.activityIsRecorded = second -> second < 10;
+    run.appendsCommit = second -> second <= 11;
+    run.addRecord(createCounts(0, 10_500, 11_500, new AppendSpan(10_500, lastCommitMillis, 100)));
+
+    verifyOutcome(run, expectedExitCode, "Checked.");
   }
 
   @Test

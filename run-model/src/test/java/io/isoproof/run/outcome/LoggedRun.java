@@ -8,10 +8,11 @@ import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.log.WorkerActivity;
+import io.isoproof.run.log.WorkerActivity.Level;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.ScheduledFault;
-import io.isoproof.workload.WorkerActivity;
-import io.isoproof.workload.WorkerActivity.Level;
+import io.isoproof.workload.WorkerCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -42,6 +43,12 @@ final class LoggedRun {
   Predicate<ScheduledFault> takesEffect = _ -> true;
   Predicate<ScheduledFault> isSkipped = _ -> false;
   boolean hasRulesVersion = true;
+
+  /**
+   * Whether it has activities and samples by cluster, as earlier releases did, instead of counts.
+   */
+  boolean hasReleasedRecords;
+
   String sweepFailure;
   String rereadFailure;
 
@@ -93,7 +100,10 @@ final class LoggedRun {
         records.add(end);
       }
       if (workersRun.and(activityIsRecorded).test(second)) {
-        records.add(new ControlRecord.ActivityRecorded(0, createActivity(second)));
+        records.add(
+            hasReleasedRecords
+                ? new ControlRecord.ActivityRecorded(0, createActivity(second))
+                : new ControlRecord.CountsRecorded(0, createCounts(second)));
       }
       if (coordinatorRuns.test(second)) {
         records.add(createSample(second, recordedTotal));
@@ -126,6 +136,22 @@ final class LoggedRun {
         : 0;
   }
 
+  private WorkerCounts createCounts(int second) {
+    long startMillis = second * 1000L;
+    int count = countTransactions(second);
+    return new WorkerCounts(
+        startMillis,
+        startMillis + 1000,
+        1000,
+        count,
+        readsCommit.test(second) ? count : 0,
+        count > 0 && appendsCommit.test(second)
+            ? List.of(new WorkerCounts.AppendSpan(startMillis, startMillis + 1000, count))
+            : List.of(),
+        List.of(),
+        List.of());
+  }
+
   private WorkerActivity createActivity(int second) {
     int appendOkCount = appendsCommit.test(second) ? countTransactions(second) : 0;
     Level level = transactionsEnd.test(second) ? Level.TRANSACTIONS_ENDED : Level.RUNNING;
@@ -141,7 +167,7 @@ final class LoggedRun {
   }
 
   private MetricsSample createSample(int second, long recordedTotal) {
-    long endMillis = (second + 1) * 1000L + WorkloadTimeline.REPORT_DELAY_MILLIS;
+    long endMillis = (second + 2) * 1000L;
     int okCount = agentsReport.test(second) ? countTransactions(second) : 0;
     return new MetricsSample(
         endMillis,
@@ -155,9 +181,11 @@ final class LoggedRun {
         MetricsSample.Latency.UNMEASURED,
         List.of(),
         List.of(),
-        List.of(
-            new MetricsSample.ClusterProgress(
-                appendsCommit.test(second) ? okCount : 0,
-                workersRun.and(agentsReport).test(second) ? 1 : 0)));
+        hasReleasedRecords
+            ? List.of(
+                new MetricsSample.ClusterProgress(
+                    appendsCommit.test(second) ? okCount : 0,
+                    workersRun.and(agentsReport).test(second) ? 1 : 0))
+            : List.of());
   }
 }

@@ -14,7 +14,7 @@ import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.WriterStatistics;
-import io.isoproof.workload.WorkerActivity;
+import io.isoproof.workload.WorkerCounts;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -66,6 +66,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private @Nullable Map<Integer, Long> lastDigestBatchCounts;
   private long completionCount;
   private long lastPolledSequence = -1;
+  private long lastProgressNanos = System.nanoTime();
   private volatile long recordedCompletionCount;
   private volatile long recordedBatchCount;
   private volatile long invocationTotal;
@@ -112,6 +113,17 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   long getRecordedCompletionCount() {
     return recordedCompletionCount;
+  }
+
+  /** Returns whether a batch is recorded, and none has waited for a second without progress. */
+  synchronized boolean isRecording() {
+    if (sentBatches.isEmpty()) {
+      return recordedBatchCount > 0;
+    }
+    long nowNanos = System.nanoTime();
+    long waitNanos =
+        Math.min(nowNanos - lastProgressNanos, nowNanos - sentBatches.getFirst().sendNanos());
+    return recordedBatchCount > 0 && waitNanos / 1_000_000 < WorkerCounts.INTERVAL_MILLIS;
   }
 
   /** Returns whether the oldest unacknowledged batch is the same as at the previous call. */
@@ -162,8 +174,8 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
     pendingEvents.add(() -> encodeCompletion(invocation, completion));
   }
 
-  void addActivity(WorkerActivity activity) {
-    String json = activity.encodeJson();
+  void addCounts(WorkerCounts counts) {
+    String json = counts.encodeJson();
     pendingEvents.add(() -> encoder.addControlRecord(json));
   }
 
@@ -215,6 +227,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
     while (!sentBatches.isEmpty() && sentBatches.getFirst().sequence() < batchCount) {
       SentBatch batch = sentBatches.removeFirst();
       recordedCompletionCount = batch.completionCount();
+      lastProgressNanos = System.nanoTime();
       acknowledgementLatency.addSample(System.nanoTime() - batch.sendNanos());
       recordingNanos = getFlushIntervalNanos() + acknowledgementLatency.getUpperBoundNanos();
       batch.latches().forEach(CountDownLatch::countDown);

@@ -10,6 +10,7 @@ import io.isoproof.history.SweepKind;
 import io.isoproof.history.Texts;
 import io.isoproof.history.Timing;
 import io.isoproof.history.batch.Completion;
+import io.isoproof.workload.ActivityTracker;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -189,7 +190,7 @@ final class Session {
     String error =
         reportError("a plugin call ignored its timeout and interrupts, and was abandoned");
     if (runningCall != null) {
-      recordCompletion(Outcome.INDETERMINATE, error);
+      recordCompletion(Outcome.INDETERMINATE, error, /* isConflict= */ false);
     }
     closeClient();
   }
@@ -204,6 +205,7 @@ final class Session {
     Transaction transaction = new Transaction(invocation.operations, node);
     Outcome outcome;
     String error = null;
+    boolean isConflict = false;
     runningCall =
         new RunningCall(
             invocation, transaction, OperationLog.toMicros(context.clock.readNanos()), recorder);
@@ -220,6 +222,7 @@ final class Session {
                   == ErrorOutcome.FAILED
               ? Outcome.FAIL
               : Outcome.INDETERMINATE;
+      isConflict = outcome == Outcome.FAIL && callOrDefault(() -> openClient.isConflict(e), false);
       error = reportError(callOrDefault(() -> openClient.describeError(e), e.getClass().getName()));
     }
     String problem =
@@ -232,11 +235,11 @@ final class Session {
     if (outcome == Outcome.OK && corruption != null) {
       error = reportError(corruption);
     }
-    recordCompletion(outcome, error);
+    recordCompletion(outcome, error, isConflict);
     return outcome;
   }
 
-  private void recordCompletion(Outcome outcome, @Nullable String error) {
+  private void recordCompletion(Outcome outcome, @Nullable String error, boolean isConflict) {
     long endMicros = OperationLog.toMicros(context.clock.readNanos());
     RunningCall call = Objects.requireNonNull(runningCall);
     runningCall = null;
@@ -253,6 +256,10 @@ final class Session {
             error,
             transactionId == null ? null : context.redactor.redactSecrets(transactionId));
     call.recorder().accept(invocation, completion);
+    if (invocation.sweepKind == SweepKind.NONE) {
+      context.countTransaction(
+          call.transaction(), ActivityTracker.Result.fromOutcome(outcome, isConflict));
+    }
     if (outcome == Outcome.INDETERMINATE) {
       // The transaction may still commit, so later ones do not follow it in process order.
       processId = context.allocateProcessId(workerIndex);

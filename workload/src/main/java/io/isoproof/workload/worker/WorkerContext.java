@@ -3,8 +3,10 @@ package io.isoproof.workload.worker;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.Transaction;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.recorder.StampClock;
+import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
 import io.isoproof.workload.WorkerConfiguration;
@@ -25,6 +27,7 @@ final class WorkerContext {
   final SecretRedactor redactor;
   final StampClock clock;
   final OperationLog log;
+  final ActivityRecorder activity;
   final KeySpace keySpace;
   final TransactionGenerator generator;
   final Watchdog watchdog;
@@ -40,6 +43,7 @@ final class WorkerContext {
     cluster = configuration.cluster();
     this.clock = clock;
     this.log = log;
+    activity = new ActivityRecorder(log);
     timeout = Duration.ofMillis(parameters.workload().timeoutMillis());
     database = DatabaseHandles.openDatabase(plugin, cluster);
     redactor = new SecretRedactor(plugin, configuration.cluster());
@@ -67,6 +71,16 @@ final class WorkerContext {
   void recordCompletion(Invocation invocation, Completion completion) {
     log.addCompletion(invocation, completion);
     metrics.countTransaction(completion.outcome(), completion.timing().latencyMicros());
+  }
+
+  /**
+   * Counts {@code transaction} toward coverage, unless it is the marker or follows the workload.
+   */
+  void countTransaction(Transaction transaction, ActivityTracker.Result result) {
+    int shapeIndex = KeySpace.isMarkerKey(transaction.getOperations().getFirst().key()) ? -1 : 0;
+    if (shapeIndex >= 0) {
+      activity.countTransaction(transaction, shapeIndex, result);
+    }
   }
 
   /** Returns a generator that depends only on the run's seed and on {@code processId}. */

@@ -2,7 +2,6 @@ package io.isoproof.workload.worker;
 
 import io.isoproof.api.MicroOperation;
 import io.isoproof.history.Outcome;
-import io.isoproof.workload.CommitSpans;
 import io.isoproof.workload.Histograms;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,8 +17,6 @@ final class WorkerMetrics {
 
   private final AtomicLongArray outcomeCounts = new AtomicLongArray(Outcome.values().length);
   private final AtomicLong appendOkCount = new AtomicLong();
-  private final CommitSpans commitSpans = new CommitSpans();
-  private final AtomicLong readOkCount = new AtomicLong();
   private final AtomicLong sweptKeyCount = new AtomicLong();
 
   /** Has a fixed range: concurrent resizing can leave a histogram that cannot be decoded. */
@@ -35,20 +32,8 @@ final class WorkerMetrics {
 
   void countWorkloadCommit(Invocation invocation) {
     if (invocation.hasOperation(MicroOperation.Append.class)) {
-      commitSpans.addCommit(WorkerProcess.readClockMillis());
       appendOkCount.incrementAndGet();
     }
-    if (invocation.hasOperation(MicroOperation.Read.class)) {
-      readOkCount.incrementAndGet();
-    }
-  }
-
-  CommitSpans getCommitSpans() {
-    return commitSpans;
-  }
-
-  long getReadOkCount() {
-    return readOkCount.get();
   }
 
   long getAppendOkCount() {

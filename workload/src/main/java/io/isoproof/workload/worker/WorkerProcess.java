@@ -5,12 +5,12 @@ import io.isoproof.history.Outcome;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.protocol.Quorums;
-import io.isoproof.workload.ActivityTracker;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.WorkerCounts;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
@@ -43,7 +43,6 @@ public final class WorkerProcess implements AutoCloseable {
   private final Consumer<WorkerStatus> statusListener;
   private final WorkerContext context;
   private final int majoritySize;
-  private @Nullable ActivityTracker activityTracker;
   private @Nullable Long driverLoadMillis;
   private boolean hasReportedStatus;
 
@@ -72,6 +71,7 @@ public final class WorkerProcess implements AutoCloseable {
     timer.schedulePeriodically(log::flushOperations, log::getFlushIntervalNanos);
     timer.schedulePeriodically(log::flushClockSamples, FlushPolicy.CLOCK_SAMPLE_INTERVAL);
     timer.schedulePeriodically(context.watchdog::interruptOverdueCalls, MAINTENANCE_INTERVAL);
+    timer.schedulePeriodically(this::recordCounts, Duration.ofMillis(WorkerCounts.INTERVAL_MILLIS));
     timer.schedulePeriodically(this::reportStatus, STATUS_INTERVAL);
     Thread.ofPlatform()
         .name("tasks")
@@ -182,8 +182,9 @@ public final class WorkerProcess implements AutoCloseable {
         yield WriteProbes.confirmKeys(context, taskId, keys, task::isCancelled);
       }
       case WorkerRequest.Start start -> {
-        startTracking(start);
+        context.activity.startCounting(start);
         runWorkload(start, () -> task.isCancelled() || context.log.hasWorkloadEnded());
+        context.activity.stopCounting();
         yield null;
       }
       default -> throw new IllegalArgumentException(task.getRequest() + " is not a task");
@@ -211,9 +212,11 @@ public final class WorkerProcess implements AutoCloseable {
     }
   }
 
-  private synchronized void startTracking(WorkerRequest.Start start) {
-    activityTracker =
-        new ActivityTracker(start, readClockMillis(), context.metrics.getCommitSpans());
+  private void recordCounts() {
+    context.activity.recordCounts();
+    if (context.activity.hasDurationElapsed()) {
+      tasks.cancelTasks(WorkerStatus.Phase.RUNNING);
+    }
   }
 
   static long readClockMillis() {
@@ -222,7 +225,6 @@ public final class WorkerProcess implements AutoCloseable {
 
   private synchronized void reportStatus() {
     WorkerMetrics metrics = context.metrics;
-    long clockMillis = readClockMillis();
     // Read before the phase, so that a request in between does not look like an ignored one.
     boolean hasReceivedRequest = tasks.hasReceivedRequest();
     WorkerStatus status =
@@ -242,20 +244,12 @@ public final class WorkerProcess implements AutoCloseable {
             context.log.pollStall(),
             context.log.pollMajorityReply(majoritySize),
             metrics.getAppendOkCount(),
-            clockMillis,
-            activityTracker == null ? 0 : activityTracker.computeWorkloadMillis(clockMillis),
+            readClockMillis(),
+            context.activity.readWorkloadMillis(),
             hasReceivedRequest,
             context.log.getRecordedBatchCount(),
             driverLoadMillis);
     hasReportedStatus = true;
-    if (activityTracker != null) {
-      activityTracker
-          .addStatus(status, metrics.getReadOkCount())
-          .ifPresent(context.log::addActivity);
-      if (activityTracker.isOverdue(status)) {
-        tasks.cancelTasks(WorkerStatus.Phase.RUNNING);
-      }
-    }
     statusListener.accept(status);
   }
 }

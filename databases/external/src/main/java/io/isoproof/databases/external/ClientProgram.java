@@ -50,13 +50,19 @@ final class ClientProgram implements LineProcess.Listener {
    * against any worker's timeout.
    *
    * @param loggedCharacterCount shared by all processes, so that a crash loop cannot fill the disk
+   * @param initializationListener runs when the initialization has succeeded or failed
    */
-  ClientProgram(Cluster cluster, AtomicLong loggedCharacterCount) throws IOException {
+  ClientProgram(Cluster cluster, AtomicLong loggedCharacterCount, Runnable initializationListener)
+      throws IOException {
     this.loggedCharacterCount = loggedCharacterCount;
     process = new LineProcess(cluster.getOption(ExternalPlugin.CLIENT_COMMAND));
     initialization = new FutureTask<>(() -> initializeProgram(cluster));
     process.startThreads(this);
-    Thread.startVirtualThread(initialization);
+    Thread.startVirtualThread(
+        () -> {
+          initialization.run();
+          initializationListener.run();
+        });
   }
 
   static ObjectNode createRequest(String type) {
@@ -86,6 +92,10 @@ final class ClientProgram implements LineProcess.Listener {
       acceptFailure("did not initialize: " + requireNonNull(e.getCause()).getMessage());
       throw new IllegalArgumentException("option 'client-command': " + failure.get(), e);
     }
+  }
+
+  boolean isInitializing() {
+    return !initialization.isDone();
   }
 
   private void requireRunning() throws ProgramException {

@@ -25,6 +25,7 @@ final class ProgramPool implements AutoCloseable {
   private final int maxUserCount;
   private final AtomicLong loggedCharacterCount = new AtomicLong();
   private final Map<ClientProgram, Integer> userCounts = new LinkedHashMap<>();
+  private int waitingCount;
   private boolean closed;
 
   ProgramPool(Cluster cluster) {
@@ -60,50 +61,51 @@ final class ProgramPool implements AutoCloseable {
 
   private synchronized List<ClientProgram> launchPrograms(int userCount) throws IOException {
     while (!closed && userCounts.size() < Math.ceilDiv(userCount, maxUserCount)) {
-      userCounts.put(new ClientProgram(cluster, loggedCharacterCount), 0);
+      userCounts.put(new ClientProgram(cluster, loggedCharacterCount, this::wakeWaitingUsers), 0);
     }
     return List.copyOf(userCounts.keySet());
   }
 
-  /** Returns an initialized program, which the caller must release. */
-  ClientProgram acquireProgram() throws IOException, InterruptedException {
-    ClientProgram program = reserveProgram();
-    try {
-      program.awaitInitialization();
-      return program;
-    } catch (IllegalArgumentException | InterruptedException e) {
-      releaseProgram(program);
-      throw e;
-    }
-  }
-
-  private synchronized ClientProgram reserveProgram() throws IOException, InterruptedException {
-    if (closed) {
-      throw new IOException("the database handle is closed");
-    }
+  /**
+   * Returns an initialized program, which the caller must release. The caller waits for no
+   * particular one, so a slow start never leaves an initialized program unused.
+   */
+  synchronized ClientProgram acquireProgram() throws IOException, InterruptedException {
     if (userCounts.keySet().removeIf(program -> !program.isRunning())) {
       Thread.sleep(RESTART_DELAY);
     }
-    ClientProgram program =
-        userCounts.entrySet().stream()
-            .filter(entry -> entry.getValue() < maxUserCount)
-            .map(Map.Entry::getKey)
-            .findFirst()
-            .orElse(null);
-    if (program == null) {
-      program = new ClientProgram(cluster, loggedCharacterCount);
+    waitingCount++;
+    try {
+      launchPrograms(waitingCount + userCounts.values().stream().mapToInt(Integer::intValue).sum());
+      while (!closed) {
+        for (ClientProgram program : userCounts.keySet()) {
+          if (!program.isInitializing() && userCounts.getOrDefault(program, 0) < maxUserCount) {
+            program.awaitInitialization(); // Throws if that has failed.
+            userCounts.merge(program, 1, Integer::sum);
+            return program;
+          }
+        }
+        wait();
+      }
+      throw new IOException("the database handle is closed");
+    } finally {
+      waitingCount--;
     }
-    userCounts.merge(program, 1, Integer::sum);
-    return program;
   }
 
   synchronized void releaseProgram(ClientProgram program) {
     userCounts.computeIfPresent(program, (_, userCount) -> userCount - 1);
+    wakeWaitingUsers();
+  }
+
+  private synchronized void wakeWaitingUsers() {
+    notifyAll();
   }
 
   @Override
   public synchronized void close() {
     closed = true;
+    wakeWaitingUsers();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       userCounts.keySet().forEach(program -> executor.execute(program::stopProgram));
     }

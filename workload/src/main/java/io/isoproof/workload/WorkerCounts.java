@@ -1,0 +1,84 @@
+package io.isoproof.workload;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.isoproof.transport.Json;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * The transactions of the workload that one worker process ended in about one second. It is a
+ * control record of the process's own stream, so it reaches the history without an agent or a
+ * coordinator. Times are measured from the start of the workload, and ranges are half-open.
+ *
+ * <p>Each record is a JSON array of its components, so their order is part of the history format.
+ *
+ * @param runningMillis for how long from {@code startMillis} the process is known to have been able
+ *     to run transactions
+ * @param transactionCount the transactions of every outcome
+ * @param readOkCount the committed transactions that have a read
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+public record WorkerCounts(
+    long startMillis,
+    long endMillis,
+    long runningMillis,
+    long transactionCount,
+    long readOkCount,
+    List<AppendSpan> appendSpans,
+    List<ShapeCounts> shapes,
+    List<NodeCounts> nodes) {
+  /** The length of a record, and the shortest gap between commits that is always detected. */
+  public static final long INTERVAL_MILLIS = 1_000;
+
+  private static final ObjectReader READER = Json.MAPPER.readerFor(WorkerCounts.class);
+
+  /**
+   * The time from one commit of an append to another, without a gap of {@link #INTERVAL_MILLIS}.
+   *
+   * @param okCount the committed transactions that have an append
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record AppendSpan(long startMillis, long endMillis, long okCount) {}
+
+  /**
+   * The transactions of one shape by outcome.
+   *
+   * @param failCount the failed transactions that are not in {@code conflictCount}
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record ShapeCounts(
+      int shapeIndex, long okCount, long conflictCount, long failCount, long indeterminateCount) {}
+
+  /**
+   * The transactions that committed on one node.
+   *
+   * @param replicaOkCount the part of {@code okCount} that the node ran as a replica
+   */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record NodeCounts(String node, long okCount, long replicaOkCount) {}
+
+  /** Returns the last time at which the process is known to have run. */
+  public long computeRunningEndMillis() {
+    return Math.max(
+        startMillis + runningMillis, appendSpans.isEmpty() ? 0 : appendSpans.getLast().endMillis());
+  }
+
+  /** Returns whether {@code json}, a control record of a worker's stream, has this type. */
+  public static boolean isCountsRecord(String json) {
+    return json.startsWith("[");
+  }
+
+  public String encodeJson() {
+    return Json.MAPPER.valueToTree(this).toString();
+  }
+
+  public static WorkerCounts decodeJson(String json) {
+    try {
+      return READER.readValue(json);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException("Invalid worker counts: " + e.getMessage(), e);
+    }
+  }
+}
