@@ -1,8 +1,10 @@
-# Stopping a server under a wrapper
+# Stopping a server under a wrapper (replaced)
+
+This design and its tests were deleted in favour of [a declared main process](process-supervision.md). It is kept for what it shows: seven pairs of cases that look the same from outside.
 
 **Problem.** Each fix to stops added a special case, and most caused a regression. Two came from one cause: the wrapper was signalled after a fraction of the timeout while its server still ran.
 
-**Decision.** The server gets one signal and the whole timeout while its wrapper is suspended, and its own exit code is judged. The wrapper gets the signal afterwards. [Faults](../docs/faults.md#stops) has the rule.
+**Decision.** The server gets one signal and the whole timeout while its wrapper is suspended, and its own exit code is judged. The wrapper gets the signal afterwards.
 
 | Wrapper | Server exits cleanly | Fails | Hangs or is slow | Ignores the signal, or handles it without exiting |
 |---|---|---|---|---|

@@ -11,3 +11,5 @@
 An independent tester of stops showed that `server | tee` still passed, because the resumed wrapper reaped the server and exited with 0. The record now names the ready server, and the agent reads its code before it resumes the wrapper. A wrapper that is not suspended can still discard the code while the agent is down.
 
 **Test.** `NodeJournalTest.restartedAgentJournalsTheFailedStopOfARestart` and `restartedAgentJudgesTheServerUnderASuspendedWrapper`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

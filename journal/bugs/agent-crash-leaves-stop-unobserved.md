@@ -11,3 +11,5 @@
 **Test.** `CleanStopTest.restartedAgentContinuesACleanStop`, `restartedAgentStopsAServerThatHasHadNoSignal` and `restartedAgentKeepsTheCodeOfAServerThatWasReaped`; `NodeJournalTest.restartedAgentCompletesACleanStopUnderARestartLoop`.
 
 **Limit.** The code of a server that a running wrapper or init reaps while no agent runs is lost with the agent's pidfd. Then the stop is [not checked](lost-server-code-passes-stop.md).
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -9,3 +9,5 @@
 **Fix.** A wrapper with a handler is resumed and gets up to 5 s to exit on its own. If it still needs the signal after a clean server exit, its codes [1 and 127](wrapper-failure-after-clean-server-exit-passes.md) are not judged, and a server that it has restarted gets the signal too. A wrapper's code of 256 minus the signal's number is clean.
 
 **Test.** `WrapperTrapTest`: `forwardingWrapperExitsWithoutTheSignal`, `exitCodeOfATrapAfterACleanServerExitIsNoFailure` and `negatedSignalNumberFromAWrapperIsClean`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -11,3 +11,5 @@
 **Open.** Before Linux 6.15, a daemon's code cannot be read. Reporting `not-checked` there [made correct setups exit with 2](old-kernel-wrapped-stop-is-unknown.md), and was undone.
 
 **Test.** `CleanStopTest`: `trapReportsTheFailureOfItsDaemon` and `failedStopIsNotCleanWithoutAnExitWatcherOrPidfds`. `trapReportsTheFailureOfItsDaemonWithoutPidfds` is expected to fail.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -9,3 +9,5 @@
 **Fix.** The marker is also the soft `RLIMIT_LOCKS`, which Linux has not enforced since 2.4.25. It survives `exec`, `setsid`, a change of user and a process title, and needs no privilege. A network namespace or a cgroup exists only in some kinds of run, and a subreaper would have to be a native program that outlives the agent. A service's tree keeps the marker and the start time of its start command. A daemon that discards its environment and also resets its limits, as under `su -` with `pam_limits`, is still not found.
 
 **Test.** `DaemonMembershipTest`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

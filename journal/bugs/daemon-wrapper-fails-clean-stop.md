@@ -9,3 +9,5 @@
 **Fix.** Codes 1 and 127 are also excused after a daemon's exit.
 
 **Test.** `CleanStopTest.trapThatFailsToStopAnExitedDaemonStopsCleanly`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

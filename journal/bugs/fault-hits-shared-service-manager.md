@@ -15,3 +15,5 @@
 **Remaining limit.** A service that the manager starts earlier has the node's limit, so its daemons count for that node, unless it is another node's and leaves them after its own start command has returned. They have the same marker as the node's own daemons, and no parent or session that tells them apart, so excluding them would let those escape a crash. Marking the manager before each start would need all starts on a machine to run one at a time. Starting the manager before the run avoids it. `killExcludesADaemonOfAnotherServiceOfTheManager` is expected to fail.
 
 **Test.** `DaemonMembershipTest.killExcludesTheManagerOfAServiceAndItsOtherServices`. `killReachesTheWrapperOfAServiceAndItsOtherChildren` is its control.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -13,3 +13,5 @@
 **Without an exit watcher.** The failed stop of such a node counted as clean. The agent now reads its code from a pidfd: `CleanStopTest.failedStopIsNotCleanAfterTheExitWatcherWasKilled`.
 
 That needs Linux 6.15. On earlier kernels only a parent or a tracer learns the code, and Yama commonly forbids tracing. `node-exits` is not checked there, which `failedStopIsNotCleanWithoutAnExitWatcherOrPidfds` tests.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -14,3 +14,5 @@
 | Any listener on the port of a node that was down counted as a service in no record | Removed |
 
 **Tests.** `AgentRecoveryTest.cleanupOfARenamedRunStopsOnlyItsOwnService`, `cleanupStopsNoNodeOfTheRunThatHadItsPath` and `cleanupRunsNoStopCommandForAnotherListenerOnTheNodesPort`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -9,3 +9,5 @@
 **Fix.** If the root still runs after 90% of the remaining time, they get SIGTERM, because a foreground `tail -f` defers a shell's trap. One that is alive at the deadline fails the stop. A wrapper that outlives all processes from before the stop does not.
 
 **Test.** `CleanStopTest.processThatHangsUnderAWaitingWrapperExceedsTheTimeout`, with the control `foregroundCommandThatDefersATrapIsNoHang`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -1,4 +1,4 @@
-# A daemon escapes a crash and outlives the run if its parent counts as a manager (open)
+# A daemon escapes a crash and outlives the run if its parent counts as a manager
 
 **Found by** an independent tester of [the fix for shared service managers](fault-hits-shared-service-manager.md), which caused it.
 
@@ -9,3 +9,5 @@
 **Fix.** None. Such a wrapper has the same parent, group and marker as a shared manager. The earlier fix stays, because without it faults kill the daemons of unrelated services.
 
 **Test.** `DaemonMembershipTest.killReachesALaterDaemonOfAWrapperThatCallsSetsid` is expected to fail. It has the first case.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

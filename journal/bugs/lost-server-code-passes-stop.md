@@ -11,3 +11,5 @@
 **Test.** `NodeJournalTest.stopWhoseServerIsReapedWithoutAnAgentIsNotClean`.
 
 **Cost.** `node-exits` is not checked for a correct server either, if it is a daemon or has such a wrapper, and exits in a stop while its agent is down. Nothing else holds the code: the exit watcher is a shell, which cannot open a pidfd.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -11,3 +11,5 @@
 **Test.** `CleanStopTest.wrapperThatPollsItsServerStopsCleanly`.
 
 **Open.** `set -e; server & trap 'kill $!' EXIT; wait` exits with 1 on its own, because its server is gone, and the run exits with 4. From outside, that is the same as a wrapper whose step after the server fails. Signalling the wrapper first would lose such steps, and give many servers two signals. `kill $! || true` avoids it. `CleanStopTest.exitTrapThatKillsTheExitedServerStopsCleanly` is expected to fail.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -9,3 +9,5 @@
 **Fix.** It is clean unless the root is the node's only process.
 
 **Test.** `WrapperTrapTest.negatedSignalNumberIsCleanBeforeTheServerListens`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

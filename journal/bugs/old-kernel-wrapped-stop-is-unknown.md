@@ -11,3 +11,5 @@
 **Test.** `CleanStopTest`: `restartLoopThatRelaysOutputStopsCleanlyWithoutPidfds` and `trapThatFailsToStopAnExitedDaemonStopsCleanly`.
 
 **Cost.** On those kernels, a failed stop passes if such a wrapper does not report it. `trapReportsTheFailureOfItsDaemonWithoutPidfds` and `hungServerThatItsWrapperKillsDoesNotStopCleanlyWithoutPidfds` are expected to fail.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -11,3 +11,5 @@
 **Test.** `CleanStopTest`: `serverThatAPipedLoopRestartsGetsItsOwnTimeout`, `pipedRestartLoopEndsAfterOneRestart` and `processThatGetsItsSignalJustBeforeTheTimeoutHasTimeToExit`. The test's processes now have the marker, as a node's do; without it, none that started after the root's exit was found.
 
 **Cost.** A process other than the server may exceed the stop timeout by a few seconds.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

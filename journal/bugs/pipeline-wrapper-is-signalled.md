@@ -9,3 +9,5 @@
 **Fix.** A child that reads another's output through a pipe does not count.
 
 **Test.** `CleanStopTest.wrapperOfAPipelineExitsOnItsOwn`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -11,3 +11,5 @@
 **Test.** `CleanStopTest.restartedServerIsJudgedBeforeItsWrapperCanKillIt`.
 
 **Cost.** A server that exits abnormally on a signal shortly after it begins to listen now fails the stop of a restart loop, as it does without a wrapper.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

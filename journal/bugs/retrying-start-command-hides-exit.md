@@ -1,4 +1,4 @@
-# A start command that retries hides its server's exit (open)
+# A start command that retries hides its server's exit
 
 **Found by** an independent tester of [the fix for restart loops](exit-before-readiness-has-no-event.md), on Redis.
 
@@ -9,3 +9,5 @@
 **Fix.** None has been tried. The agent would have to poll the start command's process tree, and journal an event while the start holds the node's lock.
 
 **Test.** `NodeJournalTest.serverThatAStartCommandReplacesIsAFailedStart` is expected to fail.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -17,3 +17,5 @@
 **A managed service in no record.** A service manager's processes inherit no marker, and running the stop command whenever the node's port was in use [stopped other runs' services](heal-stops-nodes-of-another-run.md). The agent now sets the marker's `RLIMIT_LOCKS` on the service once it knows its process ID, which needs no disk. That needs an agent that runs as root or with the service's user and group, and survives the start command. Test: `AgentRecoveryTest.cleanupStopsAManagedServiceThatIsInNoRecord`.
 
 **Remaining limit.** Otherwise neither a file nor a marker links the service to the run, and it outlives the run. `pid-command` and the stop command may address another run's service, and refusing a start that cannot be recorded would keep a full disk's faults from being healed. `DaemonMembershipTest.managedServiceOfAnUnrecordedStartCommandIsKilled` is expected to fail.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

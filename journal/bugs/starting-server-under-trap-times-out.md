@@ -9,3 +9,5 @@
 **Fix.** As in any stop, the other processes get SIGTERM if the root still runs after 90% of the remaining time.
 
 **Test.** `CleanStopTest.serverThatDoesNotListenYetStopsCleanlyUnderADeferredTrap`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

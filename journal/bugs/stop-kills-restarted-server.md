@@ -11,3 +11,5 @@
 **Test.** `CleanStopTest.restartedServerThatListensLateGetsTheStopSignal` and `serverThatListensOnlyDuringTheStopGetsTheWholeTimeout`.
 
 **Cost.** Such a stop can take longer than the timeout. The second server's code counts only if the wrapper passes it on.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -9,3 +9,5 @@
 **Fix.** A tracer is not suspended. Every other idle ancestor of the server is, from the outermost inwards.
 
 **Test.** `CleanStopTest`: `serverUnderATracerStopsCleanly`, and the `set -m` case of `serverDecidesTheResultUnderAnyWrapperWithoutPidfds`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

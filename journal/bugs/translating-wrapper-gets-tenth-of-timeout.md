@@ -11,3 +11,5 @@
 **Test.** `CleanStopTest`: `serverThatOnlyItsWrapperCanStopGetsTheWholeTimeout`, `wrapperThatTranslatesTheSignalLateStopsCleanly` and `wrapperThatForwardsTheSignalBeforeItTranslatesItStopsCleanly`, with the control `serverThatHangsAfterATranslatedSignalExceedsTheTimeout`.
 
 **Cost.** Such a stop takes longer than the timeout. [Cases 3 and 4](../stop-rule.md#cases-that-look-the-same-from-outside) are new: `slowServerUnderATranslatingWrapperExceedsTheTimeout` and `serverThatItsWrapperStopsWithoutASignalStopsCleanly` are expected to fail.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

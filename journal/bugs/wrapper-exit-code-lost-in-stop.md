@@ -9,3 +9,5 @@
 **Fix.** The stop suspends a wrapper that only waits for a child, and reads the server's code from the zombie process. A wrapper that does other work is not suspended, because it may relay the server's output. Unless the server's code is known to be clean, the wrapper gets 5 s to exit on its own. If the agent has to end a wrapper and never learned the server's code, the stop is unobserved, and `node-exits` is not checked.
 
 **Test.** `NodeJournalTest`: `wrapperHasTimeToPassOnItsServersExitCode`, `wrapperThatOutlivesItsServerDoesNotHideAFailedStop` and `wrapperThatExitsWithZeroDoesNotHideAFailedStop`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -9,3 +9,5 @@
 **Fix.** Only 1 and 127 are excused, which `kill` and `wait` return for a missing process. Neither is excused if another child of the wrapper exited with it, which the agent can read since Linux 6.15.
 
 **Test.** `CleanStopTest.wrapperReportsTheFailureOfAnotherProcess`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

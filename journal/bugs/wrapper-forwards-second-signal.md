@@ -9,3 +9,5 @@
 **Fix.** The wrapper [stays suspended](../stop-rule.md) for the whole timeout.
 
 **Test.** `CleanStopTest`: `serverThatResetsItsHandlerGetsNoSecondSignal`, `serverThatAbortsOnASecondSignalStopsCleanly` and `serverDecidesTheResultUnderAnyWrapperWithoutPidfds`.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

@@ -9,3 +9,5 @@
 **Partial fix.** A server's code always counts, and a server that does not ignore the signal has timed out before its wrapper can kill it. [Cases 2 and 5](../stop-rule.md#cases-that-look-the-same-from-outside) remain.
 
 **Test.** `CleanStopTest.hungServerThatItsWrapperKillsDoesNotStopCleanly`. Its variant `WithoutPidfds` and `failedStepOfAPollingWrapperHasItsExitCode` are expected to fail.
+
+**Replaced.** [The monitor and the declared main process](../process-supervision.md) replaced this code and its tests. `NodeContractTest` and `WrapperScriptTest` have the cases that remain.

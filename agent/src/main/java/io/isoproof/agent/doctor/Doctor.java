@@ -71,7 +71,7 @@ public record Doctor(
 
   private static String checkPrograms() throws IOException {
     Commands.requireProgram("bash", "bash");
-    for (String name : List.of("setsid", "setpriv", "prlimit", "unshare", "nsenter")) {
+    for (String name : List.of("setsid", "setpriv", "unshare", "nsenter")) {
       Commands.requireProgram(name, "util-linux");
     }
     return "bash and util-linux are installed";

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A process with its session and their descendants. The boot ID and the start time tell it from a
@@ -64,7 +66,17 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
   public List<ProcessEntry> findMembers() {
     List<ProcessEntry> table = ProcessEntry.readAll();
     List<ProcessEntry> members = findMembers(table);
-    return ProcessSet.selectTrees(table, entry -> members.contains(entry) || hasMarker(entry));
+    // An orphan's new parent is older than the root, so few markers have to be read.
+    Set<Long> laterPids =
+        table.stream()
+            .filter(entry -> entry.startTicks() >= startTicks)
+            .map(ProcessEntry::pid)
+            .collect(Collectors.toSet());
+    return ProcessSet.selectTrees(
+        table,
+        entry ->
+            members.contains(entry)
+                || (!laterPids.contains(entry.parentPid()) && hasMarker(entry)));
   }
 
   @Override

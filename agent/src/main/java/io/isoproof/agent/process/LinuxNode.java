@@ -168,7 +168,10 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
           .awaitMainProcess(launch);
     } catch (IOException e) {
       boolean isServerMissing =
-          !startAborted && !launch.isMonitorKilled() && !portOwners.mayHaveServer(launch);
+          !startAborted
+              && launch.hasStartedCommand()
+              && !launch.isMonitorKilled()
+              && !portOwners.mayHaveServer(launch);
       launch.kill();
       // A service manager may continue the start without the command.
       createStop(launch, plan.stopSignal(), command.stopCommand(), false)
@@ -245,10 +248,12 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
         && (!getInstance().service() || getInstance().tree().predatesBoot() || isMonitorKilled());
   }
 
-  /** The monitor confirms its records only once it has no descendants, so those are killed. */
+  /** A missing code is final only once the monitor has no descendants, so those are killed. */
   @Override
   public OptionalInt awaitExitCode() throws IOException {
-    getProcesses().kill();
+    if (getProcesses().findMainExit().isEmpty()) {
+      getProcesses().kill();
+    }
     return getProcesses().findMainExit().stream().mapToInt(Exit::code).findFirst();
   }
 

@@ -58,7 +58,7 @@ record NodeStop(
     long emptyNanos = tree.readValue(Field.EMPTY_NANOS);
     boolean timedOut =
         hasSurvivors
-            || exit.filter(found -> found.nanos() > deadlineNanos).isPresent()
+            || (exit.isPresent() && Math.min(exit.get().nanos(), observedExitNanos) > deadlineNanos)
             || (isEmpty && emptyNanos > emptyDeadlineNanos);
     boolean unobserved =
         exit.isEmpty()

@@ -123,6 +123,11 @@ final class NodeTree implements ProcessSet {
     command = process;
   }
 
+  /** Returns false if the agent has died before it sent the command to the monitor. */
+  boolean hasStartedCommand() {
+    return command != null || readValue(Field.COMMAND_PID) != 0;
+  }
+
   void setMain(ProcessTree process) {
     main = process;
     writeValue(Field.MAIN_START_TICKS, process.startTicks());

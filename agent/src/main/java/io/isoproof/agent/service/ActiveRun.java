@@ -447,6 +447,9 @@ final class ActiveRun {
             ? Set.of(Role.CHECKER, Role.RECORDER, Role.NODE)
             : Set.of(Role.CHECKER, Role.RECORDER),
         STOP_TIMEOUT);
+    if (stopNodes) {
+      supervisor.killInitializationDaemons();
+    }
     runHost.archiveNodes(supervisor.listNames(Set.of(Role.NODE)), stopNodes && deleteNodeData);
     return statuses;
   }

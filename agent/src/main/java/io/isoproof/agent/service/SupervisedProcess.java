@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class SupervisedProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(SupervisedProcess.class);
   private static final Duration STARTUP_OBSERVATION = Duration.ofMillis(200);
+  private static final int KILLED_EXIT_CODE = 137;
   private static final Duration ORPHAN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MIN_RESTART_INTERVAL = Duration.ofSeconds(1);
 
@@ -133,7 +134,7 @@ final class SupervisedProcess {
     if (hasUndeclaredDaemon) {
       throw new RequestFailedException(
           RequestFailedException.Reason.INVALID_DECLARATION,
-          "start-command returned before the node was ready, and left processes running. Start the server in the foreground with exec, or set pid-command");
+          "start-command returned before the node was ready, and left processes running. Start the server in the foreground with exec, or set a pid-command that prints the server's process ID");
     }
     if (hasLostData(request)) {
       throw new RequestFailedException(
@@ -413,6 +414,13 @@ final class SupervisedProcess {
     }
     String description = "killed " + formatProcessCount(control.killProcess(onSignalled));
     control.prepareRestart();
+    if (getRecord().describesNode()) {
+      // Any other code shows that the node had exited by itself while the crash was being recorded.
+      OptionalInt exitCode = control.awaitExitCode();
+      if (exitCode.orElse(KILLED_EXIT_CODE) != KILLED_EXIT_CODE) {
+        recordExit(getRecord(), classifyExit(getRecord()), exitCode);
+      }
+    }
     return description;
   }
 

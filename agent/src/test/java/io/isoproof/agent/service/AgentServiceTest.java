@@ -238,6 +238,14 @@ class AgentServiceTest {
   }
 
   @Test
+  void exitJustBeforeACrashIsRecordedIsNotRequested() throws IOException {
+    markReady();
+    node.beforeRecordWrite = () -> node.alive = false;
+    applyFault("crash");
+    assertThat(listEventKinds()).containsExactly(Kind.READY, Kind.HELD, Kind.EXITED);
+  }
+
+  @Test
   void exitBeforeReadinessIsAFailedStart() throws IOException {
     node.alive = false;
     advanceClock(Duration.ofSeconds(1));

@@ -254,6 +254,8 @@ final class InMemoryHost implements AgentHost {
     boolean hasRunDirectory;
     StopResult stopResult = new StopResult(false, OptionalInt.empty());
     boolean diskFull;
+    int exitCode = 139;
+    Runnable beforeRecordWrite = () -> {};
     int launchCount;
     Consumer<String> output;
     int orphanCount;
@@ -274,6 +276,7 @@ final class InMemoryHost implements AgentHost {
 
     @Override
     public void writeRecord(ProcessRecord record) throws IOException {
+      beforeRecordWrite.run();
       if (diskFull) {
         throw new IOException("No space left on device");
       }
@@ -285,6 +288,7 @@ final class InMemoryHost implements AgentHost {
     public void launchProcess(
         AgentRequest.StartProcess request, boolean firstStart, Runnable onCreated) {
       alive = true;
+      exitCode = 139;
       launchCount++;
       onCreated.run();
     }
@@ -323,6 +327,7 @@ final class InMemoryHost implements AgentHost {
 
     @Override
     public int killProcess(Runnable onSignalled) {
+      exitCode = alive ? 137 : exitCode;
       alive = false;
       suspended = false;
       return 1;
@@ -356,7 +361,7 @@ final class InMemoryHost implements AgentHost {
 
     @Override
     public OptionalInt awaitExitCode() {
-      return OptionalInt.of(139);
+      return OptionalInt.of(exitCode);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessSet;
+import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessEvent.Kind;
@@ -368,6 +369,23 @@ class NodeContractTest {
       } finally {
         ProcessSet.killProcesses(List.of(server));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void starvedMonitorNeitherLosesACodeNorFailsAStop(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = openRun(environment, directory, 1, Map.of("stop-seconds", "1"))) {
+      ScriptedNode node = new ScriptedNode(agent, "n1").setCommand("start", "SERVER");
+      ProcessEntry monitor = findParent(node.startReadyNode());
+      Files.writeString(node.resolveFile("stop-code"), "101");
+      Signal.STOP.sendTo(monitor.pid());
+      agent.sendWithoutWaiting(new AgentRequest.StopProcess("n1", Duration.ofSeconds(4)));
+      Thread.sleep(Duration.ofSeconds(7));
+      Signal.CONT.sendTo(monitor.pid());
+
+      assertThat(node.awaitExits(1)).containsExactly("STOP_FAILED 101");
     }
   }
 
