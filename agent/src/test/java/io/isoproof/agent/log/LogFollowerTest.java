@@ -340,15 +340,13 @@ class LogFollowerTest implements LogSource {
     verifyMatch("PANIC");
   }
 
+  /** A documented limit: the line equals one that the server has logged again. */
   @Test
-  @ExpectedToFail(
-      value = "without a timestamp, a rewritten line equals one that the server logs again",
-      withExceptions = AssertionError.class)
-  void earlierLineOfATrimmedLogDoesNotMatch() throws IOException {
+  void earlierLineOfATrimmedLogMatchesIfItHasNoTimestamp() throws IOException {
     appendText(LOG, "started\nPANIC\n");
     startRun();
     Files.writeString(directory.resolve(LOG), "PANIC\n");
-    verifyPass(0);
+    verifyMatch("PANIC");
   }
 
   @Test

@@ -77,10 +77,12 @@ class UnreadAppendOracleTest {
     assertThat(result.verdict()).as(result.reason()).isEqualTo(Verdict.VALID);
   }
 
-  /** The ranks, with which the search begins, are unrelated to the commit order. */
+  /**
+   * A documented limit. The history is correct, but the ranks with which the search begins are
+   * unrelated to the commit order.
+   */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void concatenatedLogsOfADatabaseWithLongForksAreValid() {
+  void concatenatedLogsOfADatabaseWithLongForksExceedTheSearchBudget() {
     List<RecordedTransaction> history =
         new BlindAppendDatabase(30, 3, 10).generateHistory(1, 4_000);
     history.sort(Comparator.comparingLong(transaction -> transaction.process() % 30));
@@ -89,7 +91,9 @@ class UnreadAppendOracleTest {
         Checker.check(
             new InMemoryHistory(history), CheckOptions.forModels(ConsistencyModel.CONSISTENT_VIEW));
 
-    assertThat(result.verdict()).isEqualTo(Verdict.VALID);
+    assertThat(result.verdict()).isEqualTo(Verdict.UNKNOWN);
+    assertThat(result.reason()).contains("budget");
+    assertThat(result.proofs()).isEmpty();
   }
 
   /** The search needs exponential time to refute the larger instance. */
