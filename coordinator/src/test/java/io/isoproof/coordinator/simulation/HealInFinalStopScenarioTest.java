@@ -17,6 +17,8 @@ import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The last node is unreadable by design, and restarts after a crash. A successor cannot reach its
@@ -40,9 +42,14 @@ class HealInFinalStopScenarioTest extends SweepScenario {
     assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.EXEMPT);
   }
 
-  @Test
-  void hungNodeDoesNotPassWithoutASweep() {
-    startCrash(DatabaseDefect.HANGS_AFTER_RESTART, /* durability= */ false);
+  @ParameterizedTest
+  @CsvSource({"true, true, false", "false, true, false", "false, false, true"})
+  void hungNodeDoesNotPassWhicheverChecksAreOff(
+      boolean nodeExits, boolean convergence, boolean durability) {
+    startCrash(
+        DatabaseDefect.HANGS_AFTER_RESTART,
+        durability,
+        new HealthSection(nodeExits, convergence, null, List.of("ERROR")));
 
     run.awaitEnd();
 
@@ -53,6 +60,10 @@ class HealInFinalStopScenarioTest extends SweepScenario {
   }
 
   private void startCrash(DatabaseDefect defect, boolean durability) {
+    startCrash(defect, durability, HealthSection.DEFAULT);
+  }
+
+  private void startCrash(DatabaseDefect defect, boolean durability, HealthSection health) {
     FaultSpecification crash =
         new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.NAMED)
             .withTargets(TargetSelector.NAMED, List.of("n3"));
@@ -63,7 +74,7 @@ class HealInFinalStopScenarioTest extends SweepScenario {
             Duration.ZERO,
             List.of(new ScheduledFault(25_000, 2_000, crash)));
     var options =
-        new SimulatedRun.TestOptions(durability, true, false, HealthSection.DEFAULT, null);
+        new SimulatedRun.TestOptions(durability, true, false, health, null);
     run =
         new SimulatedRun(
             fleet, SimulatedRun.createConfiguration(1, 30, 2, faults, 1, options), defect);

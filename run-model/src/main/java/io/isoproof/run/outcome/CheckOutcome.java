@@ -77,6 +77,9 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
             ? summarizeDurability(log).map(ControlRecord.DurabilityUndecided::sweepFailure)
             : findMissingSeal(log);
     reason.map(Finding::createUnknown).ifPresent(findings::add);
+    if (findings.isEmpty()) {
+      UnconfirmedRecovery.findUnconfirmedNode(log).ifPresent(findings::add);
+    }
     return findings;
   }
 
