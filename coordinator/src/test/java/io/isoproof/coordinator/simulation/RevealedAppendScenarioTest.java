@@ -11,6 +11,8 @@ import io.isoproof.run.outcome.RunOutcome.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Key 0 ends in an indeterminate append, which no read has returned when the checker lists the key,
@@ -70,6 +72,34 @@ class RevealedAppendScenarioTest extends SweepScenario {
         });
 
     assertThat(awaitOutcome(Kind.INVALID).lostKey()).as(simulator::formatTrace).isEqualTo(0);
+  }
+
+  /** The sweep bounds its own appends by its attempts, but the proof compares the elements. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 3", "1, 0", "3, 0"})
+  void lostAppendIsProvenIfTheConfirmingTaskRepeatsAnAttempt(int abortedCount, int unansweredCount) {
+    startRun(DatabaseDefect.NONE);
+    run.database.publishDelayMillis = 7_000;
+    runWhen(
+        () -> run.database.reads.firstReadMillis >= 0,
+        () -> {
+          run.database.refusesAppends = abortedCount > 0;
+          runWhen(
+              () -> countConfirmations() >= abortedCount,
+              () -> run.database.refusesAppends = false);
+        });
+    run.database.unansweredConfirmationCount = unansweredCount;
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        29_000,
+        () -> {
+          executeAppend(Outcome.INDETERMINATE);
+          recordOperations(Outcome.OK, List.of(getWorker().generateAppendTo(0)));
+        });
+
+    awaitOutcome(Kind.INVALID);
+    assertThat(run.findOutcome().orElseThrow().summary()).contains("lost-write");
+    assertThat(countConfirmations()).isGreaterThan(abortedCount + unansweredCount);
   }
 
   @Test
