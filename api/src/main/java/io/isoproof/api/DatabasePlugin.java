@@ -55,9 +55,10 @@ public interface DatabasePlugin {
   }
 
   /**
-   * Returns whether a correct node may exit like this: unasked, for example because it lost its
-   * quorum, or in a requested stop with a code other than 0 and 128 plus the signal. Any other such
-   * exit fails a health check. A node that exits unasked is restarted either way.
+   * Returns whether a correct node may exit like this: unasked, ready or not, for example because
+   * it lost its quorum, or in a requested stop with a code other than 0 and 128 plus the signal.
+   * Any other such exit fails a health check. A node that exits unasked is restarted either way. It
+   * is not called for SIGSEGV, SIGBUS, SIGILL or SIGFPE, which always fail.
    *
    * @param options the cluster's options of scope {@code TEST}
    * @param exitCode 128 plus the number for a signal, or -1 if the code is unknown

@@ -44,10 +44,16 @@ public interface FaultEffects {
   Optional<String> pollRecovery(String node, long sinceMillis);
 
   /**
-   * Returns since when, on {@link #getClockMillis}, {@code node} has been recovering from an
-   * interruption such as a reboot. Empty in any other state.
+   * Returns when, on {@link #getClockMillis}, {@code node} last began to recover from an
+   * interruption such as a reboot. Empty if it has had none.
    */
   OptionalLong findRestartMillis(String node);
+
+  /**
+   * Returns the time since the last report on {@code node}, in which its machine may have failed.
+   * It is 0 once no further report is awaited.
+   */
+  long measureReportAgeMillis(String node);
 
   /** Returns whether a successor is still waiting for the workload's time. */
   boolean isClockPending();

@@ -161,15 +161,20 @@ final class HealProgress {
                 () -> overdueNodes.remove(node));
       }
     }
-    long timeoutMillis = timeouts.recovery().toMillis();
-    if (recoveryMillis >= timeoutMillis) {
-      // A reboot discards the progress of a recovery, so the node's timeout begins again.
-      long maxRestartMillis = effects.getClockMillis() - timeoutMillis;
-      problemByUnreadyNode.keySet().stream()
-          .filter(
-              node -> effects.findRestartMillis(node).orElse(Long.MIN_VALUE) <= maxRestartMillis)
-          .forEach(overdueNodes::add);
-    }
+    problemByUnreadyNode.keySet().stream()
+        .filter(this::hasMissedRecovery)
+        .forEach(overdueNodes::add);
+  }
+
+  /**
+   * A reboot discards the progress of a recovery, so the node's timeout begins again. Only a report
+   * from after the deadline rules out a reboot before it.
+   */
+  private boolean hasMissedRecovery(String node) {
+    long minMillis = timeouts.recovery().toMillis() + effects.measureReportAgeMillis(node);
+    return recoveryMillis >= minMillis
+        && effects.findRestartMillis(node).orElse(Long.MIN_VALUE)
+            <= effects.getClockMillis() - minMillis;
   }
 
   /** Ends the wait for everything that is pending. */

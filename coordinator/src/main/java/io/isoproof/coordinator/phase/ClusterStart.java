@@ -201,6 +201,7 @@ final class ClusterStart {
         .filter(IllegalArgumentException.class::isInstance)
         .map(error -> "database: " + EventLoop.describeError(error))
         .findFirst()
+        .or(() -> supervisors.nodes().findInvalidDeclaration(clusterIndex))
         .or(this::findRepeatedNodeFailure)
         .or(supervisors.workers()::findStartFailure);
   }

@@ -36,7 +36,8 @@ final class StartupPhase {
   /**
    * Waits until the workload can begin. Returns why it cannot, if it cannot.
    *
-   * @throws ConfigurationException if a mistake keeps every cluster or every checker from starting
+   * @throws ConfigurationException if a mistake keeps every cluster or every checker from starting,
+   *     or if a node is not as it is declared
    */
   Optional<EarlyEnd> awaitClusters() {
     context.printMessage("waiting for the database");
@@ -71,10 +72,18 @@ final class StartupPhase {
         .runUntil(
             () -> {
               rejectFailure(supervisors.checker().findStartFailure());
+              rejectFailure(findInvalidDeclaration());
               return condition.getAsBoolean()
                   || EarlyEnd.findCause(context, supervisors).isPresent();
             },
             timeout);
+  }
+
+  private Optional<String> findInvalidDeclaration() {
+    return IntStream.range(0, starts.size())
+        .mapToObj(supervisors.nodes()::findInvalidDeclaration)
+        .flatMap(Optional::stream)
+        .findFirst();
   }
 
   private Optional<EarlyEnd> findFailureOfAllClusters() {

@@ -22,11 +22,6 @@ public interface DatabaseAccess {
   /** Returns how long a node may take to exit after a requested stop. */
   Duration getStopTimeout(String node);
 
-  /** A wrapper that translates the stop signal gets the timeout again, after its server had it. */
-  default Duration computeMaximumStopDuration(String node) {
-    return getStopTimeout(node).multipliedBy(2);
-  }
-
   /** Returns the names of the nodes in each group that needs a majority of its members. */
   List<List<String>> getVoterGroups(int clusterIndex);
 

@@ -179,7 +179,12 @@ final class FleetFaultEffects implements FaultEffects {
 
   @Override
   public OptionalLong findRestartMillis(String node) {
-    return nodes.findRestartMillis(node);
+    return nodes.findInterruptionMillis(node);
+  }
+
+  @Override
+  public long measureReportAgeMillis(String node) {
+    return nodes.measureReportAgeMillis(node);
   }
 
   @Override
@@ -208,7 +213,7 @@ final class FleetFaultEffects implements FaultEffects {
   public Duration getStopTimeout(FaultSpecification fault) {
     return fault.role() == TargetRole.DATABASE && fault.kind() == FaultKind.RESTART
         ? fault.targets().stream()
-            .map(context.database()::computeMaximumStopDuration)
+            .map(context.database()::getStopTimeout)
             .max(Comparator.naturalOrder())
             .orElse(Duration.ZERO)
         : Duration.ZERO;

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,9 @@ final class NodeObserver {
 
     /** {@link #seenElapsedMillis} on the agent's clock. Null if unknown, or before the workload. */
     @Nullable Long seenAgentMillis;
+
+    /** When this coordinator last learned that the harness or a reboot had stopped the node. */
+    OptionalLong stopReportMillis = OptionalLong.empty();
 
     /** Whether the node runs, or its agent may start it without a request. */
     boolean mayRun;
@@ -233,9 +237,14 @@ final class NodeObserver {
             transition.failed(),
             false,
             transition.stopUnobserved(),
-            null);
+            null,
+            transition.declarable(),
+            event.limitation());
     if (timeline.addChange(change)) {
       printChange(change);
+      if (event.kind() == ProcessEvent.Kind.STOPPED) {
+        observation.stopReportMillis = OptionalLong.of(context.getClockMillis());
+      }
     }
     return change;
   }
@@ -338,7 +347,9 @@ final class NodeObserver {
               false,
               dataLost,
               false,
-              state == NodeState.UNOBSERVED ? observation.seenAgentMillis : null);
+              state == NodeState.UNOBSERVED ? observation.seenAgentMillis : null,
+              false,
+              null);
       observation.inherited = false;
       timeline.addChange(change);
       context.log().appendRecord(change);
@@ -379,6 +390,18 @@ final class NodeObserver {
         && context.loop().getRunningMillis()
                 - Math.max(observation.reportRunningMillis, isolatedRunningMillis)
             < getAbsenceTimeout().toMillis();
+  }
+
+  OptionalLong findStopReportMillis(String node) {
+    return requireNonNull(observationsByNode.get(node)).stopReportMillis;
+  }
+
+  /** Returns the time since the last report on {@code node}, or 0 unless {@link #isAwaited}. */
+  long measureReportAgeMillis(String node) {
+    return isAwaited(node)
+        ? context.loop().getRunningMillis()
+            - requireNonNull(observationsByNode.get(node)).reportRunningMillis
+        : 0;
   }
 
   /** Takes a new report of each node that is awaited, which is one round trip. */

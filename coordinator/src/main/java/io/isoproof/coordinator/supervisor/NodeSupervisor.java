@@ -13,9 +13,11 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.transport.RequestFailedException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -29,6 +31,8 @@ public final class NodeSupervisor {
   private final RunContext context;
   private final NodeObserver observer;
   private final Map<String, ManagedNode> nodesByName = new LinkedHashMap<>();
+
+  private final Map<Integer, String> invalidDeclarationsByCluster = new HashMap<>();
 
   /** Whether any coordinator has begun the final stop, so that no node is started again. */
   private boolean finalStopStarted;
@@ -111,7 +115,7 @@ public final class NodeSupervisor {
         .runUntil(
             () -> nodesByName.values().stream().noneMatch(ManagedNode::awaitsStop),
             nodesByName.keySet().stream()
-                .map(context.database()::computeMaximumStopDuration)
+                .map(context.database()::getStopTimeout)
                 .max(Duration::compareTo)
                 .orElse(Duration.ZERO)
                 .plus(observer.getAbsenceTimeout()));
@@ -163,6 +167,17 @@ public final class NodeSupervisor {
     return node != null && node.isRestarting() ? node.restartMillis : OptionalLong.empty();
   }
 
+  /** Returns {@link #findRestartMillis}, or else when the node's last interruption was reported. */
+  OptionalLong findInterruptionMillis(String name) {
+    OptionalLong restartMillis = findRestartMillis(name);
+    return restartMillis.isPresent() ? restartMillis : observer.findStopReportMillis(name);
+  }
+
+  /** Returns the time since the last report on the node, or 0 if no further one is awaited. */
+  long measureReportAgeMillis(String name) {
+    return observer.measureReportAgeMillis(name);
+  }
+
   /** Returns whether the node will not serve again: its machine or its directory is lost. */
   public boolean isNodeLost(String name) {
     return ExemptNodes.isLost(name, context.machines()::isNodeLost, getTimeline());
@@ -200,6 +215,11 @@ public final class NodeSupervisor {
   public boolean hasPortInUse(int clusterIndex) {
     return nodesByName.values().stream()
         .anyMatch(node -> node.clusterIndex == clusterIndex && node.portInUse);
+  }
+
+  /** Returns why an agent refuses a node of the cluster as it is declared, with the fix. */
+  public Optional<String> findInvalidDeclaration(int clusterIndex) {
+    return Optional.ofNullable(invalidDeclarationsByCluster.get(clusterIndex));
   }
 
   /** Describes the node and why {@link #pollReadiness} is false. */
@@ -357,9 +377,16 @@ public final class NodeSupervisor {
       String reason = EventLoop.describeError(error);
       portInUse =
           RequestFailedException.hasReason(error, RequestFailedException.Reason.PORT_IN_USE);
+      boolean isDeclarationInvalid =
+          RequestFailedException.hasReason(
+              error, RequestFailedException.Reason.INVALID_DECLARATION);
+      if (isDeclarationInvalid) {
+        invalidDeclarationsByCluster.putIfAbsent(clusterIndex, name + ": " + reason);
+      }
       if (RequestFailedException.hasReason(error, RequestFailedException.Reason.DATA_LOST)) {
         observer.logDataLoss(name);
       } else if ((portInUse
+              || isDeclarationInvalid
               || RequestFailedException.hasReason(error, RequestFailedException.Reason.FAILED))
           && !reason.equals(refusal)) {
         refusal = reason;

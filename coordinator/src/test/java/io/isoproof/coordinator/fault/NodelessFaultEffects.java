@@ -49,6 +49,11 @@ interface NodelessFaultEffects extends FaultEffects {
   }
 
   @Override
+  default long measureReportAgeMillis(String node) {
+    return 0;
+  }
+
+  @Override
   default boolean isNodeExempt(String node, int clusterIndex) {
     return false;
   }

@@ -215,7 +215,11 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
               .anyMatch(
                   fault -> fault.kind().suspendsProcess() && fault.targets().contains(node.name()));
       case EXITED -> (node.isDefective() && node.database().hasNodeExited) || isAgentHit;
-      case STOPPED -> isAgentHit || truth.healed || failsStopWithoutStart(node, interval);
+      case STOPPED ->
+          isAgentHit
+              || truth.hasLostMonitor(node)
+              || truth.healed
+              || failsStopWithoutStart(node, interval);
       case UNOBSERVED ->
           isAgentHit
               || truth.hasFailure(truth::disturbsCoordinator)

@@ -292,9 +292,16 @@ record ExpectedFindings(RunTruth truth) {
     boolean isDecided =
         failures.getOrDefault("node-exits", NO) != NO
             || failures.getOrDefault("log-patterns", NO) != NO;
+    Certainty losesMonitor =
+        matchAny(
+            truth.streamMonitorKillMillis(node).boxed().filter(_ -> health.nodeExits()),
+            millis -> isReported(node.machine(), millis));
     return Certainty.of(
-        !isDecided && ((hasUnreadLog && isUndisturbed(node)) || isUnobserved),
+        !isDecided
+            && (((hasUnreadLog || losesMonitor == Certainty.YES) && isUndisturbed(node))
+                || isUnobserved),
         hasUnreadLog
+            || losesMonitor != NO
             || isUnobserved
             || (needsAgent && mayBeUnobserved(node))
             || (sweeps() && health.convergence() && mayLeaveUnchecked(node)));
@@ -472,7 +479,7 @@ record ExpectedFindings(RunTruth truth) {
   }
 
   /** A server that exits in its recovery begins it again, within the same timeout. */
-  private boolean missesRecoveryAfterExit(Node node) {
+  boolean missesRecoveryAfterExit(Node node) {
     return node.isDefective()
         && node.database().unrequestedExits.stream()
             .anyMatch(
@@ -543,12 +550,14 @@ record ExpectedFindings(RunTruth truth) {
 
   /** Every unrequested exit fails, ready or not, unless the plugin declares it normal. */
   private Certainty hasFailedExit(SimulatedDatabase database) {
+    SimulatedMachine machine = truth.getDefectiveNode(database).machine();
     return matchAny(
             database.unrequestedExits.stream().filter(exit -> !exit.isDeclaredNormal()),
-            exit -> isReported(database, exit.timeMillis()))
+            exit -> isReported(machine, exit.timeMillis()))
+        .or(isReported(database, DatabaseDefect.HANGS_IN_SHUTDOWN))
         .or(
-            isReported(
-                database, DatabaseDefect.PANICS_IN_SHUTDOWN, DatabaseDefect.HANGS_IN_SHUTDOWN))
+            isReported(database, DatabaseDefect.PANICS_IN_SHUTDOWN)
+                .and(Certainty.of(!machine.hidesExitCodes)))
         .or(
             isReported(database, DatabaseDefect.LOGS_CRASH)
                 .and(Certainty.of(truth.run.hasCrashPatterns)))
@@ -590,9 +599,11 @@ record ExpectedFindings(RunTruth truth) {
         >= truth.run.configuration.timeouts().recovery().toMillis() - RunTruth.DETECTION_MILLIS;
   }
 
+  /** A node that loses its monitor is restarted in the same way. */
   private boolean isRebooted(Node node) {
-    return truth.hasFailure(
-        failure -> failure.cutsPower() && failure.machine().equals(node.machine()));
+    return truth.hasLostMonitor(node)
+        || truth.hasFailure(
+            failure -> failure.cutsPower() && failure.machine().equals(node.machine()));
   }
 
   /**
@@ -616,13 +627,12 @@ record ExpectedFindings(RunTruth truth) {
   /** Returns whether the cluster has one of {@code defects}, and its agent could report that. */
   private Certainty isReported(SimulatedDatabase database, DatabaseDefect... defects) {
     return List.of(defects).contains(database.defect) && database.hasDefectOccurred()
-        ? isReported(database, database.getDefectMillis())
+        ? isReported(truth.getDefectiveNode(database).machine(), database.getDefectMillis())
         : NO;
   }
 
-  /** Returns whether the last node's agent could report what happened at {@code defectMillis}. */
-  private Certainty isReported(SimulatedDatabase database, long defectMillis) {
-    SimulatedMachine machine = truth.getDefectiveNode(database).machine();
+  /** Returns whether the machine's agent could report what happened at {@code defectMillis}. */
+  private Certainty isReported(SimulatedMachine machine, long defectMillis) {
     long reportMillis = defectMillis + RunTruth.DETECTION_MILLIS;
     boolean isReportedAtOnce =
         !truth.hasFailure(
@@ -676,7 +686,11 @@ record ExpectedFindings(RunTruth truth) {
               || database.hasOccurred(DatabaseDefect.STALLED_REPLICA);
       // What a sweep saw before a heal stays in the log.
       boolean wasBroken = database.brokenMillis >= truth.observer.workloadEndMillis;
-      return Certainty.of(false, wasBroken || (hidesAppend && database.canReadDefectiveNode()));
+      return Certainty.of(
+          false,
+          wasBroken
+              || missesRecoveryAfterExit(node)
+              || (hidesAppend && database.canReadDefectiveNode()));
     }
     if (isRepairedByReboot(node) && !hasDefectiveReads(node)) {
       // A sweep before the heal may have waited for longer.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** Makes parts of the harness fail during one run, and repairs them. */
 final class FailureInjector {
@@ -113,6 +114,10 @@ final class FailureInjector {
   }
 
   final List<InjectedFailure> failures = new ArrayList<>();
+
+  /** The incarnations whose monitor has been killed. */
+  final List<SimulatedNode> unmonitoredNodes = new ArrayList<>();
+
   private final Simulator simulator;
   private final SimulatedRun run;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
@@ -166,6 +171,33 @@ final class FailureInjector {
     SimulatedMachine machine = drawMachine(Role.NODE);
     int durationMillis = simulator.drawInteger(200, 8_000);
     scheduleAtRandom(() -> injectMachineFailure(machine, FailureKind.CRASH, durationMillis));
+  }
+
+  /** Schedules {@link #killMonitor} for any node, in the workload or soon after it. */
+  void scheduleMonitorKill(RandomGenerator random) {
+    SimulatedDatabase database = run.databases.get(random.nextInt(run.databases.size()));
+    int nodeIndex = random.nextInt(database.nodeCount);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        random.nextLong(run.configuration.duration().toMillis() + 4_000),
+        () -> killMonitor(database.getNode(nodeIndex)));
+  }
+
+  /** Kills the monitor of {@code node}, which keeps running until its agent kills it. */
+  void killMonitor(SimulatedNode node) {
+    if (node != null && node.isAlive()) {
+      startFailure(
+          Victim.NODE,
+          FailureKind.CRASH,
+          node.machine,
+          0,
+          on -> {
+            if (on) {
+              node.monitorKillMillis = simulator.getNowMillis();
+              unmonitoredNodes.add(node);
+            }
+          });
+    }
   }
 
   /** Schedules a failure of the last node's machine or agent, which may hide its defect. */

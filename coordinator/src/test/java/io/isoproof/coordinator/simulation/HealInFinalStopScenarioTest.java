@@ -73,8 +73,7 @@ class HealInFinalStopScenarioTest extends SweepScenario {
             Duration.ZERO,
             Duration.ZERO,
             List.of(new ScheduledFault(25_000, 2_000, crash)));
-    var options =
-        new SimulatedRun.TestOptions(durability, true, false, health, null);
+    var options = new SimulatedRun.TestOptions(durability, true, false, health, null);
     run =
         new SimulatedRun(
             fleet, SimulatedRun.createConfiguration(1, 30, 2, faults, 1, options), defect);

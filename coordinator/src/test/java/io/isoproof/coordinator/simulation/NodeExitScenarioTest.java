@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.HealthCheck;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
@@ -16,12 +18,14 @@ import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** The rules of {@code node-exits}. A fault crashes n3 from 5 s to 7 s, and it recovers for 5 s. */
@@ -122,6 +126,22 @@ class NodeExitScenarioTest extends SweepScenario {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, VALID", "134, VALID", "135, UNHEALTHY", "139, UNHEALTHY"})
+  void declaredOutputDoesNotCoverAProgramError(int exitCode, Kind expectedKind) {
+    startRun(DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        9_000,
+        () -> {
+          run.database.getNode(2).output = SimulatedDatabaseAccess.NORMAL_EXIT_OUTPUT;
+          run.database.getNode(2).exitWithoutRequest(exitCode);
+        });
+
+    awaitOutcome(expectedKind);
+    assertThat(getNodeExitCheck().detail()).doesNotContain("normal-exit-codes");
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"PANICS_IN_SHUTDOWN", "HANGS_IN_SHUTDOWN"})
   void stopFailsWithAnErrorCodeOrAtItsTimeout(DatabaseDefect defect) {
     startRun(defect);
@@ -157,6 +177,60 @@ class NodeExitScenarioTest extends SweepScenario {
     awaitOutcome(expectedKind);
     assertThat(run.database.unrequestedExits).hasSize(1);
     assertThat(getNodeExitCheck().status()).isEqualTo(HealthCheck.Status.PASSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void wrapperIsRefusedBeforeTheWorkloadWithTheFix(int clusterCount) {
+    fleet.getMachine("node-3").startsWrappers = true;
+    startRun(Collections.nCopies(clusterCount, DatabaseDefect.NONE).toArray(DatabaseDefect[]::new));
+
+    run.awaitEnd();
+
+    RunOutcome outcome = run.findOutcome().orElseThrow();
+    assertThat(outcome.kind()).as(simulator::formatTrace).isEqualTo(Kind.BAD_INPUT);
+    assertThat(outcome.summary()).matches("(c.)?n.: " + SimulatedProcessControl.WRAPPER_VIOLATION);
+    assertThat(run.hasWorkloadStarted()).isFalse();
+    assertThat(simulator.getNowMillis())
+        .isLessThan(run.configuration.timeouts().startup().toMillis());
+  }
+
+  @Test
+  void wrapperThatAppearsInARestartLeavesTheCheckUnfinished() {
+    startCrash(false);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 0, () -> run.database.getNode(2).machine.startsWrappers = true);
+
+    awaitOutcome(Kind.UNKNOWN);
+    assertThat(getNodeExitCheck().status()).isEqualTo(HealthCheck.Status.NOT_CHECKED);
+    assertThat(getNodeExitCheck().detail()).contains(SimulatedProcessControl.WRAPPER_VIOLATION);
+  }
+
+  @Test
+  void killedMonitorLeavesTheCheckUnfinishedAndItsNodeIsRestarted() {
+    startRun(DatabaseDefect.NONE);
+    run.scheduleInPhase(
+        RunPhase.RUNNING, 9_000, () -> injector.killMonitor(run.database.getNode(2)));
+
+    assertStatuses(awaitOutcome(Kind.UNKNOWN), Status.PASSED, Status.PASSED, Status.PASSED);
+    assertThat(getNodeExitCheck().status()).isEqualTo(HealthCheck.Status.NOT_CHECKED);
+    assertThat(getNodeExitCheck().detail()).startsWith("n3 lost its monitor");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, VALID, n3 has no exit code",
+    "PANICS_IN_SHUTDOWN, VALID, n3 has no exit code",
+    "HANGS_IN_SHUTDOWN, UNHEALTHY, did not stop",
+    "NODE_EXIT, UNHEALTHY, n3 exited."
+  })
+  void nodeWithoutAnExitCodeIsJudgedOnItsExitsAndStopTimes(
+      DatabaseDefect defect, Kind expectedKind, String expectedDetail) {
+    fleet.machines.forEach(machine -> machine.hidesExitCodes = true);
+    startRun(defect);
+
+    awaitOutcome(expectedKind);
+    assertThat(getNodeExitCheck().detail()).contains(expectedDetail);
   }
 
   private HealthCheck getNodeExitCheck() {

@@ -22,6 +22,15 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
   /** Returns whether the truth permitted only one outcome. */
   boolean checkOutcomes() {
     List<RunOutcome.Kind> kinds = run.outcomes.stream().map(RunOutcome::kind).toList();
+    if (run.fleet.machines.stream().allMatch(machine -> machine.startsWrappers)) {
+      assertThat(run.hasWorkloadStarted()).as("a wrapper gets no workload").isFalse();
+      assertThat(kinds)
+          .as("a wrapper is refused, unless a failure ends the run first")
+          .isSubsetOf(
+              RunOutcome.Kind.BAD_INPUT,
+              truth.failures.isEmpty() ? RunOutcome.Kind.BAD_INPUT : RunOutcome.Kind.UNKNOWN);
+      return truth.failures.isEmpty();
+    }
     if (!run.hasWorkloadStarted()) {
       assertThat(truth.mustFinish() && truth.canStart())
           .as("the workload starts unless a failure prevents that")
@@ -39,6 +48,7 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
         && run.databases.stream()
             .flatMap(database -> database.unrequestedExits.stream())
             .allMatch(SimulatedDatabase.Exit::isDeclaredNormal)
+        && truth.nodes.stream().noneMatch(expected::missesRecoveryAfterExit)
         && run.configuration.health().maxOutage() == null) {
       assertThat(kinds)
           .as("a correct database is never blamed")

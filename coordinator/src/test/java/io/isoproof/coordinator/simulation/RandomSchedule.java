@@ -21,6 +21,7 @@ final class RandomSchedule implements AutoCloseable {
   final List<String> labels = new ArrayList<>();
 
   private final long seed;
+  private final boolean isVaried;
   private final int clusterCount;
   private final ScheduleVariation variation;
   private final SimulatedFleet fleet;
@@ -31,6 +32,7 @@ final class RandomSchedule implements AutoCloseable {
 
   RandomSchedule(long seed, boolean isVaried) {
     this.seed = seed;
+    this.isVaried = isVaried;
     simulator = new Simulator(seed);
     variation =
         isVaried
@@ -67,9 +69,18 @@ final class RandomSchedule implements AutoCloseable {
 
   /** As {@link #runSchedule()}, with the failures of {@code failureScheduler}. */
   void runSchedule(BiConsumer<SimulatedRun, FailureInjector> failureScheduler) {
+    double supervisionDraw = isVaried ? simulator.supervisionRandom.nextDouble() : 1;
+    boolean hasWrappers = supervisionDraw < 0.01;
+    for (SimulatedMachine machine : fleet.machines) {
+      machine.startsWrappers = hasWrappers;
+      machine.hidesExitCodes = !hasWrappers && supervisionDraw < 0.05;
+    }
     SimulatedRun run = new RandomTest(simulator, fleet, clusterCount, variation).startRun(seed);
     FailureInjector injector = new FailureInjector(run);
     failureScheduler.accept(run, injector);
+    if (isVaried && simulator.supervisionRandom.nextDouble() < 0.04) {
+      injector.scheduleMonitorKill(simulator.supervisionRandom);
+    }
     if (simulator.drawBoolean(0.04)) {
       run.scheduleInPhase(RunPhase.RUNNING, simulator.drawInteger(0, 16_000), run::requestStop);
     }
@@ -95,6 +106,7 @@ final class RandomSchedule implements AutoCloseable {
             + run.findOutcome().map(outcome -> outcome.kind().name()).orElse("NOT_STARTED")
             + (healed ? " after heal" : "")
             + (isExact ? ", the only one permitted" : ""));
+    fleet.machines.forEach(machine -> machine.startsWrappers = false);
     if (!injector.failures.isEmpty() || simulator.drawBoolean(0.2)) {
       checkNextRun(run);
     }

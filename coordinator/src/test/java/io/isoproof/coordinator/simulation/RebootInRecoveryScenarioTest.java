@@ -16,16 +16,25 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The machine of a fault's target reboots 40 s into its {@code timeouts.recovery} of 60 s. */
+/** The machine of a fault's target fails in its {@code timeouts.recovery}, from 7 s to 67 s. */
 class RebootInRecoveryScenarioTest extends SweepScenario {
   @ParameterizedTest
   @CsvSource({
-    "NONE, 50000, VALID",
-    "NONE, 150000, STUCK_FAULT",
-    "HANGS_AFTER_RESTART, 0, STUCK_FAULT"
+    "NONE, 50000, 47000, 1000, VALID",
+    "NONE, 150000, 47000, 1000, STUCK_FAULT",
+    "HANGS_AFTER_RESTART, 0, 47000, 1000, STUCK_FAULT",
+    // The timeout expires while the machine is down, and before it is declared lost.
+    "NONE, 55000, 60000, 9000, VALID",
+    "NONE, 58000, 65000, 3000, VALID",
+    "NONE, 55000, 60000, " + PERMANENT + ", VALID",
+    "HANGS_AFTER_RESTART, 0, 65000, 3000, STUCK_FAULT"
   })
   void rebootRestartsTheRecoveryTimeout(
-      DatabaseDefect defect, int recoveryMillis, Kind expectedKind) {
+      DatabaseDefect defect,
+      int recoveryMillis,
+      int failureMillis,
+      int downtimeMillis,
+      Kind expectedKind) {
     FaultSpecification crash =
         new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.NAMED)
             .withTargets(TargetSelector.NAMED, List.of("n3"));
@@ -38,7 +47,9 @@ class RebootInRecoveryScenarioTest extends SweepScenario {
         defect);
     run.database.recoveryMillis = recoveryMillis;
     run.scheduleInPhase(
-        RunPhase.RUNNING, 47_000, () -> failNodeMachine("n3", FailureKind.CRASH, 1_000));
+        RunPhase.RUNNING,
+        failureMillis,
+        () -> failNodeMachine("n3", FailureKind.CRASH, downtimeMillis));
 
     awaitOutcome(expectedKind);
 

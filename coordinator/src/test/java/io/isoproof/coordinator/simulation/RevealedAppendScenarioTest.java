@@ -77,7 +77,8 @@ class RevealedAppendScenarioTest extends SweepScenario {
   /** The sweep bounds its own appends by its attempts, but the proof compares the elements. */
   @ParameterizedTest
   @CsvSource({"0, 1", "0, 3", "1, 0", "3, 0"})
-  void lostAppendIsProvenIfTheConfirmingTaskRepeatsAnAttempt(int abortedCount, int unansweredCount) {
+  void lostAppendIsProvenIfTheConfirmingTaskRepeatsAnAttempt(
+      int abortedCount, int unansweredCount) {
     startRun(DatabaseDefect.NONE);
     run.database.publishDelayMillis = 7_000;
     runWhen(

@@ -99,6 +99,17 @@ final class RunTruth {
     return failures.stream().anyMatch(condition);
   }
 
+  /** Returns when the monitors of the node's incarnations were killed. */
+  LongStream streamMonitorKillMillis(Node node) {
+    return injector.unmonitoredNodes.stream()
+        .filter(process -> process.name.equals(node.name()))
+        .mapToLong(process -> process.monitorKillMillis);
+  }
+
+  boolean hasLostMonitor(Node node) {
+    return streamMonitorKillMillis(node).findAny().isPresent();
+  }
+
   /** Returns whether neither a failure, a fault nor the user has hit the harness. */
   boolean isUndisturbed() {
     return failures.isEmpty()
@@ -366,11 +377,12 @@ final class RunTruth {
             .anyMatch(millis -> millis != null && Math.abs(millis - failure.startMillis()) < 7_000);
   }
 
-  /** On a fleet, proofs that do not fit on the disk are left to a heal. */
-  private boolean mayPreventProofFiles(InjectedFailure fullDisk) {
+  /** The results of a pass, and on a fleet proofs, are left to a heal if they do not fit. */
+  private boolean mayPreventResultFiles(InjectedFailure fullDisk) {
     return getEndMillis(fullDisk) >= observer.sealRequestMillis
-        && run.fleet.layout != SimulatedFleet.Layout.LOCAL
-        && run.decidedKinds.contains(RunOutcome.Kind.INVALID);
+        && (run.decidedKinds.contains(RunOutcome.Kind.VALID)
+            || (run.fleet.layout != SimulatedFleet.Layout.LOCAL
+                && run.decidedKinds.contains(RunOutcome.Kind.INVALID)));
   }
 
   /** Returns whether the run has what it needs to finish without a heal despite {@code failure}. */
@@ -384,7 +396,7 @@ final class RunTruth {
       case MACHINE ->
           switch (failure.kind()) {
             case CRASH, EMPTY_DISK, HANG, PARTITION -> hasStandby || !hitsCoordinator;
-            case FULL_DISK -> !failure.isLong() && !mayPreventProofFiles(failure);
+            case FULL_DISK -> !failure.isLong() && !mayPreventResultFiles(failure);
             case LOW_SPACE, FAILING_UNDO, REFUSAL, BROKEN_ROUTE -> true;
           };
       case COORDINATOR, STANDBY -> hasStandby || failure.kind() != FailureKind.PARTITION;

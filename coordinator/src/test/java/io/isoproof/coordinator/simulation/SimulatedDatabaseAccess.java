@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 record SimulatedDatabaseAccess(
     SimulatedProcess coordinator, List<SimulatedDatabase> databases, RunAssignment assignment)
     implements DatabaseAccess {
+  /** The plugin declares an exit with this output normal, whatever its code. */
+  static final String NORMAL_EXIT_OUTPUT = "the donor has left";
+
   @Override
   public RunAssignment getAssignment() {
     return assignment;
@@ -23,7 +26,8 @@ record SimulatedDatabaseAccess(
 
   @Override
   public boolean isNormalExit(String node, int exitCode, String description) {
-    return exitCode == SimulatedDatabase.NORMAL_EXIT_CODE;
+    return exitCode == SimulatedDatabase.NORMAL_EXIT_CODE
+        || description.contains(NORMAL_EXIT_OUTPUT);
   }
 
   @Override

@@ -53,6 +53,12 @@ final class SimulatedMachine {
   /** Whether it fails to start workers and checkers. */
   boolean refusesWork;
 
+  /** Whether an outside manager reaps its nodes, so that they have no exit codes. */
+  boolean hidesExitCodes;
+
+  /** Whether the main process of a node that starts now does not own the node's port. */
+  boolean startsWrappers;
+
   /** Whether a foreign process listens on the port of its node. */
   boolean nodePortInUse;
 

@@ -14,6 +14,12 @@ final class SimulatedNode extends SimulatedProcess {
   /** Whether it never serves. */
   boolean broken;
 
+  /** When another process killed its monitor while it ran, or -1. */
+  long monitorKillMillis = -1;
+
+  /** Whether its main process does not own its port. */
+  final boolean isWrapped;
+
   /** What it has printed. */
   String output = "";
 
@@ -32,6 +38,7 @@ final class SimulatedNode extends SimulatedProcess {
     this.run = run;
     this.database = database;
     index = parseIndex(name);
+    isWrapped = machine.startsWrappers;
     recoveredMillis = simulator.getNowMillis() + recoveryMillis;
     boolean isFirstRestart =
         index == database.defectiveNodeIndex
@@ -63,8 +70,11 @@ final class SimulatedNode extends SimulatedProcess {
   void exitWithoutRequest(int exitCode) {
     simulator.addTrace("%s exits with code %d".formatted(name, exitCode));
     database.hasNodeExited = true;
-    database.unrequestedExits.add(
-        new SimulatedDatabase.Exit(simulator.getNowMillis(), exitCode, isKnownReady()));
+    if (monitorKillMillis < 0) {
+      database.unrequestedExits.add(
+          new SimulatedDatabase.Exit(
+              simulator.getNowMillis(), machine.hidesExitCodes ? -1 : exitCode, isKnownReady()));
+    }
     exitProcess(exitCode);
   }
 

@@ -22,6 +22,10 @@ import java.util.function.Consumer;
 
 /** The stored record and the latest incarnation of one named process on one machine. */
 final class SimulatedProcessControl implements ProcessControl {
+  static final String WRAPPER_VIOLATION =
+      "its port is served by a child. Start the server with exec";
+  static final String NO_EXIT_CODE = "has no exit code";
+
   private final SimulatedMachine machine;
   private final SimulatedRun run;
   private ProcessRecord storedRecord;
@@ -148,7 +152,10 @@ final class SimulatedProcessControl implements ProcessControl {
       machine.beforeStopResult.run();
     }
     boolean abnormal =
-        role == Role.NODE && inTime && !Set.of(0, 143).contains(process.getExitCode());
+        role == Role.NODE
+            && inTime
+            && !machine.hidesExitCodes
+            && !Set.of(0, 143).contains(process.getExitCode());
     return new StopResult(
         !inTime, abnormal ? OptionalInt.of(process.getExitCode()) : OptionalInt.empty());
   }
@@ -192,13 +199,25 @@ final class SimulatedProcessControl implements ProcessControl {
 
   @Override
   public OptionalInt awaitExitCode() {
-    return isChild || process instanceof SimulatedNode
+    return (process instanceof SimulatedNode ? !machine.hidesExitCodes : isChild)
         ? OptionalInt.of(process.getExitCode())
         : OptionalInt.empty();
   }
 
   @Override
+  public MainProcessStatus checkMainProcess() {
+    return ((SimulatedNode) process).isWrapped
+        ? new MainProcessStatus(WRAPPER_VIOLATION, false, null)
+        : new MainProcessStatus(null, false, machine.hidesExitCodes ? NO_EXIT_CODE : null);
+  }
+
+  @Override
   public void markReady() {}
+
+  @Override
+  public boolean isMonitorKilled() {
+    return process instanceof SimulatedNode node && node.monitorKillMillis >= 0;
+  }
 
   @Override
   public boolean hasRunDirectory() {

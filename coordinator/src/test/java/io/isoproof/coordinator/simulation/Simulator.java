@@ -39,6 +39,9 @@ final class Simulator implements AutoCloseable {
   /** A third stream, for a {@link ScheduleVariation}. */
   final RandomGenerator variationRandom;
 
+  /** A fourth stream, for how the nodes' processes are declared and monitored. */
+  final RandomGenerator supervisionRandom;
+
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final List<String> trace = new ArrayList<>();
@@ -55,6 +58,7 @@ final class Simulator implements AutoCloseable {
     SplittableRandom parent = new SplittableRandom(seed);
     secondaryRandom = parent.split();
     variationRandom = parent.split();
+    supervisionRandom = parent.split();
   }
 
   long getNowMillis() {

@@ -16,9 +16,9 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** Stops of n3 that use their stop timeout of 20 s twice, as under a translating wrapper. */
+/** Stops of n3 that use their whole stop timeout. */
 class SlowStopScenarioTest {
-  private static final int STOP_MILLIS = 40_000;
+  private static final int STOP_MILLIS = 20_000;
 
   private final Simulator simulator = new Simulator(1);
   private final SimulatedFleet fleet =
@@ -44,7 +44,7 @@ class SlowStopScenarioTest {
   }
 
   @Test
-  void finalStopMayUseItsTimeoutTwiceBeforeTheAgentTimeoutBegins() {
+  void finalStopMayUseItsTimeoutBeforeTheAgentTimeoutBegins() {
     machine.replyDelayMillis =
         request ->
             request instanceof AgentRequest.StopProcess stop && stop.name().equals("n3")
@@ -55,7 +55,7 @@ class SlowStopScenarioTest {
   }
 
   @Test
-  void restartMayUseItsTimeoutTwiceBeforeTheHealTimeoutBegins() {
+  void restartMayUseItsTimeoutBeforeTheHealTimeoutBegins() {
     machine.replyDelayMillis =
         request -> {
           if (request instanceof AgentRequest.ApplyFault) {

@@ -3,9 +3,10 @@
  *
  * <p>A seed chooses a fleet, a test file, a plugin, and one to three clusters. Each cluster may
  * lag, recover slowly or have a {@code DatabaseDefect}. A {@code ScheduleVariation} adds other
- * cluster sizes than three nodes, unreadable keys and long runs. Up to five machines or processes
- * then crash, hang, are cut off or lose their disks, in any phase and any step of the sweep. The
- * test runs, then {@code heal} if that is needed, sometimes on replaced data, and a next run.
+ * cluster sizes than three nodes, unreadable keys and long runs. Nodes may be wrapped, lack exit
+ * codes or lose their monitor. Up to five machines or processes then crash, hang, are cut off or
+ * lose their disks, in any phase and any step of the sweep. The test runs, then {@code heal} if
+ * that is needed, sometimes on replaced data, and a next run.
  *
  * <p>For each finding, the oracles know that the run must, may or must not make it:
  *

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param stopUnobserved whether the server ended, and the evidence for {@code failed} is missing
  * @param agentClockMillis for {@link NodeState#UNOBSERVED}, the time of {@code elapsedMillis} on
  *     the clock of the agent's journal. Null if that is unknown, and for other states.
+ * @param declarable whether the change is {@code failed} only because the plugin does not declare
+ *     that exit normal
+ * @param limitation for {@link NodeState#UP}, a predicate that says which of the node's exits or
+ *     exit codes cannot be judged; null if all can
  */
 public record NodeChanged(
     long timeMillis,
@@ -27,7 +31,9 @@ public record NodeChanged(
     boolean failed,
     boolean dataLost,
     boolean stopUnobserved,
-    @Nullable Long agentClockMillis)
+    @Nullable Long agentClockMillis,
+    boolean declarable,
+    @Nullable String limitation)
     implements ControlRecord {
   public NodeChanged(
       long timeMillis,
@@ -49,6 +55,8 @@ public record NodeChanged(
         reason,
         failed,
         dataLost,
+        false,
+        null,
         false,
         null);
   }

@@ -145,6 +145,11 @@ public final class NodeTimeline {
     return listChanges(NodeChanged::stopUnobserved);
   }
 
+  /** Returns the changes that have a {@link NodeChanged#limitation}, by their time. */
+  public List<NodeChanged> listLimitations() {
+    return listChanges(change -> change.limitation() != null);
+  }
+
   private List<NodeChanged> listChanges(Predicate<NodeChanged> filter) {
     return observedByNode.values().stream()
         .flatMap(List::stream)

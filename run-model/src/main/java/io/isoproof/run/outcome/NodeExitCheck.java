@@ -4,10 +4,10 @@ import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ExemptNodes;
 import io.isoproof.run.log.NodeChanged;
-import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.HealthCheck.Status;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -49,8 +49,7 @@ final class NodeExitCheck {
     }
     for (String node : log.listUnrecoveredNodes()) {
       if (!exemptNodes.isExempt(node) && !hasSweepResult(log, node)) {
-        evidence.addNodeText(
-            Status.NOT_CHECKED, node, " was not found ready between its fault and the final stop");
+        evidence.addNodeText(Status.NOT_CHECKED, node, UnconfirmedRecovery.REASON);
       }
     }
     for (NodeChanged change : timeline.listFailures()) {
@@ -66,13 +65,31 @@ final class NodeExitCheck {
     HealthCheck check =
         evidence.decideCheck(
             NAME, "no node exited without a request, and none failed in a requested stop");
-    boolean hasUndeclaredExit =
-        timeline.listFailures().stream()
-            .anyMatch(
-                change -> change.state() == NodeState.EXITED && includedNodes.test(change.node()));
-    return hasUndeclaredExit
-        ? new HealthCheck(NAME, check.status(), check.detail() + DECLARATION_HINT)
-        : check;
+    return new HealthCheck(
+        NAME,
+        check.status(),
+        check.detail()
+            + (check.hasFailed()
+                ? formatDeclarationHint(timeline, includedNodes)
+                : formatLimitations(timeline, includedNodes)));
+  }
+
+  private static String formatDeclarationHint(
+      NodeTimeline timeline, Predicate<String> includedNodes) {
+    return timeline.listFailures().stream()
+            .anyMatch(change -> change.declarable() && includedNodes.test(change.node()))
+        ? DECLARATION_HINT
+        : "";
+  }
+
+  private static String formatLimitations(NodeTimeline timeline, Predicate<String> includedNodes) {
+    List<String> limitations =
+        timeline.listLimitations().stream()
+            .filter(change -> includedNodes.test(change.node()))
+            .map(change -> change.node() + " " + change.limitation())
+            .distinct()
+            .toList();
+    return limitations.isEmpty() ? "" : "; " + HealthCheck.joinFindings(limitations);
   }
 
   private static boolean hasSweepResult(RunLog log, String node) {

@@ -84,7 +84,19 @@ class NodeExitCheckTest {
   void stopWithoutAnExitCodeIsNotCheckedEvenIfTheNodeIsUpAgain() {
     var stop =
         new NodeChanged(
-            0, 5_000, "n1", "a1", NodeState.HELD, 1L, "has no code", false, false, true, null);
+            0,
+            5_000,
+            "n1",
+            "a1",
+            NodeState.HELD,
+            1L,
+            "has no code",
+            false,
+            false,
+            true,
+            null,
+            false,
+            null);
     assertThat(evaluateCheck(stop, createChange(NodeState.UP, 2L, false)))
         .isEqualTo(new HealthCheck("node-exits", Status.NOT_CHECKED, "n1 has no code at 5s"));
   }
