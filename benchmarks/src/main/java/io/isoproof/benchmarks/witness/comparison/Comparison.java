@@ -7,7 +7,7 @@ import io.isoproof.history.HistorySource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -95,14 +95,19 @@ final class Comparison {
   }
 
   private void explainDifference(Limits limits) {
-    Map<WitnessedProcess, List<Integer>> digestStreams = new HashMap<>();
-    processes.forEach(process -> digestStreams.put(process, digests.matchDigests(process)));
     DeathAnalysis analysis = new DeathAnalysis(difference, historyScan, limits);
+    Map<WitnessedProcess, Integer> deadStreams = new LinkedHashMap<>();
     for (WitnessedProcess process : listDeadProcesses()) {
       analysis
-          .explainDeath(process, digestStreams.getOrDefault(process, List.of()))
-          .ifPresent(deaths::add);
+          .findStream(process, digests.listCandidateStreams(process), deadStreams.values())
+          .ifPresent(stream -> deadStreams.put(process, stream));
     }
+    // A dead process may have read a range whose digest only its successor has recorded.
+    deadStreams.forEach((process, stream) -> digests.matchDigests(process, stream::equals));
+    processes.stream()
+        .filter(WitnessedProcess::isClosed)
+        .forEach(process -> digests.matchDigests(process, _ -> true));
+    deadStreams.forEach((process, stream) -> deaths.add(analysis.explainDeath(process, stream)));
     listDeadProcesses().forEach(digests::removeHeldCalls);
   }
 

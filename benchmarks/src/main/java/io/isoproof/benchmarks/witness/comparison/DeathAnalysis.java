@@ -8,11 +8,12 @@ import static java.util.stream.Collectors.toSet;
 import io.isoproof.benchmarks.witness.Fingerprints;
 import io.isoproof.benchmarks.witness.comparison.HashedBlock.Row;
 import io.isoproof.benchmarks.witness.comparison.MultisetDifference.Side;
-import io.isoproof.benchmarks.witness.comparison.WitnessedProcess.Result;
+import io.isoproof.benchmarks.witness.comparison.ResultTail.Result;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,35 +23,49 @@ import java.util.stream.Stream;
 /** Removes from {@code difference} what the death of a worker process explains. */
 record DeathAnalysis(MultisetDifference difference, HistoryScan history, Limits limits) {
   /**
-   * Returns empty if the history has neither a digest nor one of the last results of {@code
-   * process}.
+   * Returns the stream of the dead {@code process}, unless the history has neither a digest nor one
+   * of its last results.
+   *
+   * <p>Another process repeats its unfinished sweep task, with equal lists and digests. So its
+   * results before the sweep count first, and then whether a stream ends with open invocations.
+   *
+   * @param digestStreams the stream of each digest that equals a sum of the process's reads
+   * @param otherStreams those of other dead processes
    */
-  Optional<ProcessDeath> explainDeath(WitnessedProcess process, List<Integer> digestStreams) {
-    List<Result> results = process.listLastResults();
+  Optional<Integer> findStream(
+      WitnessedProcess process, List<Integer> digestStreams, Collection<Integer> otherStreams) {
+    Map<Integer, Long> unpinnedCounts =
+        countByStream(findResultStreams(process.listLastUnpinnedResults()));
+    Map<Integer, Long> allCounts =
+        countByStream(
+            Stream.concat(digestStreams.stream(), findResultStreams(process.listLastResults())));
+    Set<Integer> openStreams = history.getOpenRows().stream().map(Row::stream).collect(toSet());
+    return Stream.concat(unpinnedCounts.keySet().stream(), allCounts.keySet().stream())
+        .filter(stream -> !otherStreams.contains(stream))
+        .max(
+            Comparator.comparingLong((Integer stream) -> unpinnedCounts.getOrDefault(stream, 0L))
+                .thenComparing(openStreams::contains)
+                .thenComparingLong(stream -> allCounts.getOrDefault(stream, 0L)));
+  }
+
+  /** Returns the stream of each completion that equals one of {@code results}. */
+  private Stream<Integer> findResultStreams(List<Result> results) {
     if (results.isEmpty()) {
-      return Optional.empty();
+      return Stream.empty();
     }
-    return findMostFrequent(digestStreams.stream())
-        .or(() -> findStream(results))
-        .map(stream -> explainStreamEnd(stream, results, process.getLastEpochMillis()));
-  }
-
-  /** Read-only transactions of two processes can be equal, so the most frequent stream counts. */
-  private Optional<Integer> findStream(List<Result> results) {
     Set<Long> fingerprints = results.stream().map(Result::fingerprint).collect(toSet());
-    return findMostFrequent(
-        readRowsAround(results.getLast().epochMillis(), results.getFirst().epochMillis()).stream()
-            .filter(row -> fingerprints.contains(row.result()))
-            .map(Row::stream));
+    return readRowsAround(results.getLast().epochMillis(), results.getFirst().epochMillis())
+        .stream()
+        .filter(row -> fingerprints.contains(row.result()))
+        .map(Row::stream);
   }
 
-  private static Optional<Integer> findMostFrequent(Stream<Integer> streams) {
-    return streams.collect(groupingBy(stream -> stream, counting())).entrySet().stream()
-        .max(Map.Entry.comparingByValue())
-        .map(Map.Entry::getKey);
+  private static Map<Integer, Long> countByStream(Stream<Integer> streams) {
+    return streams.collect(groupingBy(stream -> stream, counting()));
   }
 
-  private ProcessDeath explainStreamEnd(int stream, List<Result> results, long lastEpochMillis) {
+  ProcessDeath explainDeath(WitnessedProcess process, int stream) {
+    long lastEpochMillis = process.getLastEpochMillis();
     List<Long> completionOffsets = removeUnwitnessedCompletions(stream, lastEpochMillis);
     Map<Long, ArrayDeque<Long>> openCallsByPrefix =
         history.getOpenRows().stream()
@@ -59,7 +74,7 @@ record DeathAnalysis(MultisetDifference difference, HistoryScan history, Limits 
             .map(Row::call)
             .collect(groupingBy(Fingerprints::getPrefix, toCollection(ArrayDeque::new)));
     List<Long> resultOffsets = new ArrayList<>();
-    for (Result result : results) {
+    for (Result result : process.listLastResults()) {
       ArrayDeque<Long> calls = openCallsByPrefix.get(Fingerprints.getPrefix(result.fingerprint()));
       if (calls != null
           && !calls.isEmpty()

@@ -14,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Removes from {@code difference} each digest of the history, together with the consecutive
@@ -32,6 +34,11 @@ final class DigestAnalysis {
   private long heldCallCount;
 
   private record Digest(long firstKey, long high, long low) {}
+
+  private interface RangeMatcher {
+    /** Returns whether {@code events} are used for a digest of one of {@code candidateStreams}. */
+    boolean matchRange(List<PinnedEvent> events, ArrayDeque<Integer> candidateStreams);
+  }
 
   /** Considers the digests in {@code records} whose transactions are in {@code committedIds}. */
   DigestAnalysis(
@@ -55,16 +62,42 @@ final class DigestAnalysis {
     }
   }
 
-  /** Matches the calls of {@code process}, and returns the stream of each matched digest. */
-  List<Integer> matchDigests(WitnessedProcess process) {
+  /** Returns the stream of each unmatched digest that is the sum of calls of {@code process}. */
+  List<Integer> listCandidateStreams(WitnessedProcess process) {
     List<Integer> streams = new ArrayList<>();
+    scanRanges(process, (_, candidates) -> streams.addAll(candidates));
+    return streams;
+  }
+
+  /** Matches the calls of {@code process} with digests whose stream passes {@code isOwnStream}. */
+  void matchDigests(WitnessedProcess process, Predicate<Integer> isOwnStream) {
+    scanRanges(
+        process,
+        (events, candidates) -> {
+          Optional<Integer> stream = candidates.stream().filter(isOwnStream).findFirst();
+          if (stream.isPresent()) {
+            candidates.remove(stream.get());
+            removeMatch(events);
+          }
+          return stream.isPresent();
+        });
+  }
+
+  private void removeMatch(List<PinnedEvent> events) {
+    difference.addFingerprints(Side.WITNESS, new long[] {EMPTY_CALL, EMPTY_RESULT});
+    difference.addFingerprints(
+        Side.HISTORY, events.stream().mapToLong(PinnedEvent::fingerprint).toArray());
+    matchedDigestCount++;
+    matchedCallCount += events.size() / 2;
+  }
+
+  private void scanRanges(WitnessedProcess process, RangeMatcher matcher) {
     for (List<PinnedEvent> events : process.listPinnedEventsByThread()) {
       int start = 0;
       while (start < events.size()) {
-        start += Math.max(1, matchPrefix(events.subList(start, events.size()), streams));
+        start += Math.max(1, matchPrefix(events.subList(start, events.size()), matcher));
       }
     }
-    return streams;
   }
 
   /**
@@ -96,7 +129,7 @@ final class DigestAnalysis {
   }
 
   /** Returns the length of the prefix of {@code events} that was matched with a digest, or 0. */
-  private int matchPrefix(List<PinnedEvent> events, List<Integer> streams) {
+  private int matchPrefix(List<PinnedEvent> events, RangeMatcher matcher) {
     long rangeKey = computeRangeKey(events.getFirst().firstKey());
     long high = 0;
     long low = 0;
@@ -111,14 +144,7 @@ final class DigestAnalysis {
       low += result.low();
       ArrayDeque<Integer> candidates =
           unmatchedStreamsByDigest.get(new Digest(rangeKey, high, low));
-      if (candidates != null && !candidates.isEmpty()) {
-        streams.add(candidates.remove());
-        difference.addFingerprints(Side.WITNESS, new long[] {EMPTY_CALL, EMPTY_RESULT});
-        difference.addFingerprints(
-            Side.HISTORY,
-            events.stream().limit(length).mapToLong(PinnedEvent::fingerprint).toArray());
-        matchedDigestCount++;
-        matchedCallCount += length / 2;
+      if (candidates != null && matcher.matchRange(events.subList(0, length), candidates)) {
         return length;
       }
     }

@@ -14,9 +14,9 @@
  *       that its thread of the dead process read.
  * </ul>
  *
- * <p>A dead process's stream is identified by its digests, or else by its last results. One that
- * dies before its first recorded completion therefore fails the comparison with unexplained
- * invocations.
+ * <p>A dead process's stream is identified by its last results before the sweep, or else by its
+ * digests and its later results. One that dies before its first recorded completion therefore fails
+ * the comparison with unexplained invocations.
  */
 @NullMarked
 package io.isoproof.benchmarks.witness.comparison;

@@ -42,6 +42,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +57,7 @@ class ComparisonTest {
   private static final Limits LIMITS = new Limits(10, Duration.ofMillis(50));
 
   private final List<FingerprintBatch> batches = new ArrayList<>();
+  private final List<FingerprintBatch> successorBatches = new ArrayList<>();
   private final List<RecordedTransaction> history = new ArrayList<>();
   private final List<Gap> gaps = new ArrayList<>();
   private final List<ControlRecord> controlRecords = new ArrayList<>();
@@ -233,6 +235,33 @@ class ComparisonTest {
   }
 
   @Test
+  void digestOfTheSuccessorDoesNotIdentifyTheStreamOfADeadProcess() throws IOException {
+    killProcess(COUNT);
+    addPinnedCalls(SWEPT_LIST, 1_024, 1_500);
+    history.add(createOpenRangeInvocation());
+    repeatRangeInSuccessor(1_024, 1_500);
+
+    assertThat(assertViolations().getDeaths())
+        .extracting(ProcessDeath::stream)
+        .containsExactly(STREAM);
+  }
+
+  @Test
+  void openInvocationIdentifiesTheStreamOfADeadProcessThatOnlySwept() throws IOException {
+    batches.clear();
+    history.clear();
+    addPinnedCalls(SWEPT_LIST, 1_024, 2_048);
+    repeatRangeInSuccessor(1_024);
+    repeatRangeInSuccessor(2_048);
+    addDigest(1_024);
+    history.add(createOpenRangeInvocation());
+
+    assertThat(assertViolations().getDeaths())
+        .extracting(ProcessDeath::stream)
+        .containsExactly(STREAM);
+  }
+
+  @Test
   void reportsGapsOnBothSides() throws IOException {
     batches.remove(50);
     history.remove(50);
@@ -259,6 +288,12 @@ class ComparisonTest {
   private Comparison assertViolations(Violation... expected) throws IOException {
     Path collectorDirectory = Files.createTempDirectory(directory, "collector");
     writeFile(collectorDirectory, batches);
+    if (!successorBatches.isEmpty()) {
+      var last =
+          new FingerprintBatch(43, successorBatches.size(), 2_000, true, new long[0], List.of());
+      writeFile(
+          collectorDirectory, Stream.concat(successorBatches.stream(), Stream.of(last)).toList());
+    }
     Comparison comparison = compareHistory(collectorDirectory);
     assertThat(comparison.listViolations()).containsExactly(expected);
     assertThat(comparison.formatText()).endsWith(expected.length == 0 ? "PASSED" : "FAILED");
@@ -322,6 +357,11 @@ class ComparisonTest {
 
   /** Witnesses one pinned call for each of {@code keys}, which reads {@code elements}. */
   private void addPinnedCalls(long[] elements, long... keys) {
+    addPinnedCallsTo(batches, 42, elements, keys);
+  }
+
+  private static void addPinnedCallsTo(
+      List<FingerprintBatch> batches, long incarnationId, long[] elements, long[] keys) {
     for (long key : keys) {
       MicroOperation.Read read = new MicroOperation.Read(key);
       long call = Fingerprints.hashCall(List.of(read));
@@ -333,7 +373,7 @@ class ComparisonTest {
               .toList();
       batches.add(
           new FingerprintBatch(
-              42, batches.size(), 10L * batches.size(), false, fingerprints, events));
+              incarnationId, batches.size(), 10L * batches.size(), false, fingerprints, events));
     }
   }
 
@@ -341,14 +381,33 @@ class ComparisonTest {
    * Records the digest of {@code keys}, each with {@code SWEPT_LIST}, as the product computes it.
    */
   private void addDigest(long... keys) {
+    addDigestTo(STREAM, keys);
+  }
+
+  private void addDigestTo(int stream, long[] keys) {
     ListSum sum = new ListSum();
     Arrays.stream(keys).forEach(key -> sum.addList(key, SWEPT_LIST));
-    String id = STREAM + ":" + history.size();
+    String id = stream + ":" + history.size();
     ListDigest digest = sum.createDigest(KeyRanges.findFirstKey(keys[0]), List.of());
     controlRecords.add(
-        new ControlRecord(STREAM, 0, new DigestRecord(id, null, digest).encodeJson()));
+        new ControlRecord(stream, 0, new DigestRecord(id, null, digest).encodeJson()));
     history.add(
-        RecordedTransaction.of(id, 0, Outcome.OK, List.of(), Timing.ofEpochMicros(STREAM, 0, 1)));
+        RecordedTransaction.of(id, 0, Outcome.OK, List.of(), Timing.ofEpochMicros(stream, 0, 1)));
+  }
+
+  /** Another process, which ends normally, reads {@code keys} and records their digest. */
+  private void repeatRangeInSuccessor(long... keys) {
+    addPinnedCallsTo(successorBatches, 43, SWEPT_LIST, keys);
+    addDigestTo(STREAM + 1, keys);
+  }
+
+  private static RecordedTransaction createOpenRangeInvocation() {
+    return RecordedTransaction.of(
+        STREAM + ":" + 2 * COUNT,
+        -1,
+        Outcome.INDETERMINATE,
+        List.of(),
+        new Timing(STREAM, Timing.NO_START, Timing.NO_END, Timing.UNKNOWN, Timing.UNKNOWN));
   }
 
   private void addSweptRanges() {
