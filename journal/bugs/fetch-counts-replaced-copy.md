@@ -10,6 +10,6 @@
 
 **Cost.** If an unsealed history needs the vote of a replacement that the directory does not know, `fetch` exits with 254, as it did before the search existed.
 
-**Limit** (by reading). A directory that missed a move still counts the old location that it names.
+**Second fix.** A directory that missed a move still counted the old location that it names. The copies themselves know better: a replacement votes only once a majority has stored its start in a crash vector. So the reader now discounts a copy whose placement epoch is lower than another copy's `state` file says, however the copies were collected (`DamagedHistoryTest.copyOfAReplacedRecorderDoesNotCountTowardTheMajority`). The first fix remains for two recorders that were replaced at once, neither of which knows of the other's move.
 
 **Test.** `HistoryFetchTest.unsealedCopyOfAReplacedRecorderDoesNotCountTowardTheMajority`.

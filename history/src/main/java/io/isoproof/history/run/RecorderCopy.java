@@ -83,6 +83,16 @@ final class RecorderCopy {
     }
   }
 
+  /** Returns each recorder's placement epoch as this copy knows it, or none without a state. */
+  List<Integer> readPlacementEpochs(int recorderCount) {
+    try {
+      return RunLayout.parsePlacementEpochs(
+          readFile(directory.resolve(RunLayout.STATE_FILE), MAX_METADATA_BYTES), recorderCount);
+    } catch (IOException | HistoryFormatException _) {
+      return List.of();
+    }
+  }
+
   /** Returns whether any file that was read so far was corrupt or unreadable. */
   boolean isDamaged() {
     return damaged;

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +132,7 @@ final class RunCopies {
       batchCounts.forEach((stream, count) -> knownCounts.merge(stream, count, Math::max));
       List<Segment> segments = segmentsByCopy.get(index);
       if (!copy.isDamaged()
+          && !isReplaced(copy, membership.get(), ownCopies)
           && !StreamRanges.hasHole(segments.stream())
           && StreamRanges.coversBatches(segments.stream(), batchCounts)
           && StreamRanges.coversBatches(
@@ -141,6 +143,21 @@ final class RunCopies {
     // If a majority is intact, what only a damaged copy had was never acknowledged.
     boolean complete = intactRecorders.size() > recorderCount / 2;
     return new Scan(segmentsByCopy, complete, complete ? Map.of() : knownCounts);
+  }
+
+  /**
+   * Returns whether another copy knows of a later location of the recorder. {@code copy} then lacks
+   * what was acknowledged there. A replacement votes only once a majority has stored its start.
+   */
+  private static boolean isReplaced(
+      RecorderCopy copy, Membership membership, List<RecorderCopy> allCopies) {
+    ToIntFunction<RecorderCopy> readEpoch =
+        source ->
+            source.readPlacementEpochs(membership.recorderCount()).stream()
+                .skip(membership.recorderIndex())
+                .findFirst()
+                .orElse(0);
+    return readEpoch.applyAsInt(copy) < allCopies.stream().mapToInt(readEpoch).max().orElse(0);
   }
 
   /**

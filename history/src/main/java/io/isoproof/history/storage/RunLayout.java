@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.codec.ByteReader;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The names of the history's files under a run directory. Readers ignore all other names, so a file
@@ -21,9 +23,13 @@ public final class RunLayout {
   public static final String MEMBERSHIP_FILE = "membership";
 
   /**
-   * Starts with a 4-byte length and the text of {@link #formatIdentity}, and ends with a checksum.
+   * Starts with a 4-byte length, the text of {@link #formatIdentity} and each recorder's 8-byte
+   * incarnation, and ends with a checksum.
    */
   public static final String STATE_FILE = "state";
+
+  /** The bits of an incarnation from this one up are its placement epoch. */
+  public static final int PLACEMENT_EPOCH_SHIFT = 53;
 
   /** The JSON file in a run directory whose field {@code runId} identifies the run. */
   public static final String MANIFEST_FILE = "run.json";
@@ -52,18 +58,34 @@ public final class RunLayout {
 
   /** Returns the run ID in a state file, or throws {@link HistoryFormatException}. */
   public static String parseRunId(byte[] stateFile) {
-    int contentLength = ByteReader.ofChecksummed(stateFile).getRemaining();
-    int length =
-        (int)
-            ByteReader.checkBound(
-                "identity length",
-                ByteBuffer.wrap(stateFile).getInt(),
-                contentLength - Integer.BYTES);
+    int length = parseIdentityLength(stateFile);
     Matcher identity = IDENTITY.matcher(new String(stateFile, Integer.BYTES, length, UTF_8));
     if (!identity.matches()) {
       throw new HistoryFormatException("the state file names no run");
     }
     return identity.group(1);
+  }
+
+  /**
+   * Returns the latest placement epoch of each recorder that a state file knows, or throws {@link
+   * HistoryFormatException}.
+   */
+  public static List<Integer> parsePlacementEpochs(byte[] stateFile, int recorderCount) {
+    int offset = Integer.BYTES + parseIdentityLength(stateFile);
+    ByteReader.checkBound(
+        "recorder count", recorderCount, (stateFile.length - offset) / Long.BYTES);
+    ByteBuffer buffer = ByteBuffer.wrap(stateFile);
+    return IntStream.range(0, recorderCount)
+        .mapToObj(
+            index -> (int) (buffer.getLong(offset + index * Long.BYTES) >>> PLACEMENT_EPOCH_SHIFT))
+        .toList();
+  }
+
+  private static int parseIdentityLength(byte[] stateFile) {
+    int contentLength = ByteReader.ofChecksummed(stateFile).getRemaining();
+    return (int)
+        ByteReader.checkBound(
+            "identity length", ByteBuffer.wrap(stateFile).getInt(), contentLength - Integer.BYTES);
   }
 
   public static String getLogName(long fileNumber) {

@@ -1,5 +1,6 @@
 package io.isoproof.history.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.history.Gap;
@@ -9,6 +10,7 @@ import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchEncoder;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.history.batch.Request;
+import io.isoproof.history.codec.ByteWriter;
 import io.isoproof.history.segment.Segments;
 import io.isoproof.history.simulation.RunFiles;
 import io.isoproof.history.simulation.SimulatedRun;
@@ -17,6 +19,7 @@ import io.isoproof.history.storage.LogFormat;
 import io.isoproof.history.storage.Membership;
 import io.isoproof.history.storage.RunLayout;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -166,6 +169,31 @@ class DamagedHistoryTest {
     }
 
     assertThat(readGaps()).extracting(Gap::location).containsExactly("all streams");
+  }
+
+  @Test
+  void copyOfAReplacedRecorderDoesNotCountTowardTheMajority() throws IOException {
+    Path firstLocation = RunFiles.writeCopy(directory, 0, batches.subList(0, 400), 1);
+    writeState(firstLocation, 0);
+    writeState(RunFiles.writeCopy(directory, 1, batches.subList(0, 500), 2), 1);
+    assertThat(readGaps()).extracting(Gap::location).containsExactly("all streams");
+
+    Files.move(firstLocation, firstLocation.resolveSibling("replaced"));
+    writeState(RunFiles.writeCopy(directory, 0, batches, 3), 1);
+    assertThat(readGaps()).isEmpty();
+  }
+
+  /** Writes a state file in which the first of three recorders has {@code placementEpoch}. */
+  private static void writeState(Path copy, long placementEpoch) throws IOException {
+    byte[] identity = RunLayout.formatIdentity(new Membership(0, 3), "run", 1).getBytes(UTF_8);
+    ByteWriter state = new ByteWriter();
+    state.writeBytes(
+        ByteBuffer.allocate(Integer.BYTES + identity.length + 3 * Long.BYTES)
+            .putInt(identity.length)
+            .put(identity)
+            .putLong(placementEpoch << RunLayout.PLACEMENT_EPOCH_SHIFT)
+            .array());
+    Files.write(copy.resolve(RunLayout.STATE_FILE), state.toChecksummedArray());
   }
 
   @Test

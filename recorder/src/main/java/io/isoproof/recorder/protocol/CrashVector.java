@@ -1,5 +1,7 @@
 package io.isoproof.recorder.protocol;
 
+import static io.isoproof.history.storage.RunLayout.PLACEMENT_EPOCH_SHIFT;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -14,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * lost its disk does not repeat an incarnation.
  */
 public final class CrashVector {
-  private static final int PLACEMENT_EPOCH_SHIFT = 53;
   public static final int MAX_PLACEMENT_EPOCH = getPlacementEpoch(Long.MAX_VALUE);
 
   private final long[] incarnations;
