@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.history.run.RunHistory;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import java.io.IOException;
@@ -70,6 +71,28 @@ class HarnessFailureTest {
       verifyHealedAndUnknown(run);
       assertThat(run.readResults().get("gaps")).isNotEmpty();
       assertThat(run.runCommand("check").exitCode()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void healSealsAnInvalidRunThatEndedWithoutItsRecorders() throws Exception {
+    try (TestRun run =
+        new TestRun(
+            directory.resolve("run"),
+            ENDLESS_RUN + "faults: none",
+            "--set=database.options.bug=lost-update",
+            "--set=timeouts.recorder-majority=20s")) {
+      run.awaitStatus("an anomaly is proven", status -> !status.anomalyTypes().isEmpty());
+      for (String name : List.of("recorders/r1", "recorders/r2")) {
+        TestRun.sendSignal("STOP", run.findProcesses(name));
+      }
+      run.awaitExit(1);
+      assertThat(RunHistory.findSeal(run.getDirectory())).isEmpty();
+
+      assertThat(run.runCommand("heal").exitCode()).isZero();
+
+      assertThat(RunHistory.findSeal(run.getDirectory())).isPresent();
+      assertThat(run.runCommand("status").exitCode()).isOne();
     }
   }
 

@@ -123,7 +123,11 @@ final class CellFollower {
       summary = summary.replace(remoteDirectory, directory.getFiles().directory().toString());
     }
     return new RunOutcome(
-        remote.kind(), summary, remote.completeRecorders(), remote.checkUnfinished());
+        remote.kind(),
+        summary,
+        remote.completeRecorders(),
+        remote.checkUnfinished(),
+        remote.unsealed());
   }
 
   private void mirrorStatus() {

@@ -66,7 +66,8 @@ record VerdictPhase(
         outcome.summary(),
         // A seal can complete after its timeout. This result lacks it, so the run needs a heal.
         sealedLengths == null ? List.of() : awaitCompleteRecorders(outcome.kind()),
-        check.map(result -> lacksProofs(result) || isPassWithoutResults(result)).orElse(true));
+        check.map(result -> lacksProofs(result) || isPassWithoutResults(result)).orElse(true),
+        sealedLengths == null);
   }
 
   /**

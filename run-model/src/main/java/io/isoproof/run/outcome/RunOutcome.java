@@ -14,9 +14,15 @@ import java.util.stream.Stream;
  * @param completeRecorders the recorders known to hold the whole sealed history
  * @param checkUnfinished whether no checker gave a verdict, the proofs of an invalid one, or the
  *     results of a valid one
+ * @param unsealed whether the run is known to have ended without a seal. An anomaly makes it
+ *     invalid even so
  */
 public record RunOutcome(
-    Kind kind, String summary, List<String> completeRecorders, boolean checkUnfinished) {
+    Kind kind,
+    String summary,
+    List<String> completeRecorders,
+    boolean checkUnfinished,
+    boolean unsealed) {
   private static final String UNKNOWN_PREFIX = "Verdict: unknown. ";
 
   /** The outcomes that have an exit code of their own. */
@@ -62,6 +68,11 @@ public record RunOutcome(
     this(kind, summary, completeRecorders, false);
   }
 
+  public RunOutcome(
+      Kind kind, String summary, List<String> completeRecorders, boolean checkUnfinished) {
+    this(kind, summary, completeRecorders, checkUnfinished, false);
+  }
+
   /** Returns the exit code of the run. A pass whose results are not stored is an output error. */
   public int computeExitCode() {
     return (kind == Kind.VALID && checkUnfinished ? Kind.BAD_INPUT : kind).getExitCode();
@@ -72,9 +83,9 @@ public record RunOutcome(
     return checkUnfinished || lacksSealedHistory();
   }
 
-  /** Returns whether the verdict is unknown and no recorder had the whole sealed history. */
+  /** Returns whether the seal is missing, or no recorder had all of it for an unknown verdict. */
   public boolean lacksSealedHistory() {
-    return kind == Kind.UNKNOWN && completeRecorders.isEmpty();
+    return unsealed || (kind == Kind.UNKNOWN && completeRecorders.isEmpty());
   }
 
   public static RunOutcome createBadInput(ConfigurationException error) {
