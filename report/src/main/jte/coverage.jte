@@ -9,3 +9,4 @@
     @endfor
   </table>
 </section>
+@template.workload(report = report)

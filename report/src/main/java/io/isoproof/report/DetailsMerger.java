@@ -4,6 +4,7 @@ import io.isoproof.run.outcome.Coverage;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.HealthCheck.Status;
 import io.isoproof.run.outcome.RunDuration;
+import io.isoproof.run.outcome.TransactionCounts;
 import io.isoproof.run.state.RunManifest;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -37,6 +38,7 @@ record DetailsMerger(RunManifest manifest, List<CellResult> cells) {
             .min(Comparator.comparingLong(RunDuration::actualMillis))
             .orElse(null),
         streamValues(RunDetails::coverage).reduce(Coverage::addCoverage).orElse(null),
+        TransactionCounts.mergeCounts(streamValues(RunDetails::workload).toList()),
         mergeHealthChecks(),
         sumValues(RunDetails::nodeMachineCount),
         sumValues(RunDetails::lostNodeMachineCount),

@@ -16,6 +16,7 @@ import io.isoproof.run.outcome.Coverage;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunDuration;
 import io.isoproof.run.outcome.RunEvidence;
+import io.isoproof.run.outcome.TransactionCounts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ public record RunDetails(
     List<ClusterRow> clusters,
     @JsonInclude(NON_NULL) @Nullable RunDuration duration,
     @JsonInclude(NON_NULL) @Nullable Coverage coverage,
+    TransactionCounts workload,
     List<HealthCheck> health,
     long nodeMachineCount,
     long lostNodeMachineCount,
@@ -53,6 +55,9 @@ public record RunDetails(
     List<CellScoped<PhaseStarted>> phases,
     List<CellScoped<RoleSummary>> resourceUsage,
     @JsonInclude(NON_EMPTY) Map<String, Long> timeToVerdict) {
+  public RunDetails {
+    workload = Objects.requireNonNullElse(workload, TransactionCounts.EMPTY); // Earlier releases.
+  }
 
   static RunDetails collectDetails(CheckReport report, RunEvidence evidence) {
     RunLog log = report.runLog();
@@ -62,6 +67,7 @@ public record RunDetails(
         ClusterRow.listRows(report, evidence),
         evidence.duration(),
         evidence.coverage(),
+        evidence.transactionCounts(),
         evidence.health(),
         evidence.nodeMachineCount(),
         evidence.lostNodeMachineCount(),
@@ -97,6 +103,7 @@ public record RunDetails(
     facts.put("Duration", duration.formatSummary());
     facts.put("Workload", rate.formatSummary());
     facts.put("Coverage", coverage.formatSummary());
+    facts.putAll(TransactionFacts.describeCounts(workload, clusters.size() > 1));
     facts.put("Final sweep", sweepDescription);
     facts.put(
         "Health",

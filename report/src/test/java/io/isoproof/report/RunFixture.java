@@ -73,6 +73,15 @@ final class RunFixture {
    */
   static TestConfiguration createConfiguration(
       String testName, int sampleCount, Integer firstClusterIndex, Integer maxLostCount) {
+    return createConfiguration(testName, sampleCount, firstClusterIndex, maxLostCount, Map.of());
+  }
+
+  static TestConfiguration createConfiguration(
+      String testName,
+      int sampleCount,
+      Integer firstClusterIndex,
+      Integer maxLostCount,
+      Map<String, String> options) {
     return new TestConfiguration(
         testName,
         Duration.ofSeconds(sampleCount),
@@ -86,7 +95,7 @@ final class RunFixture {
             3,
             List.of(),
             0,
-            Map.of(),
+            options,
             false,
             List.of(Map.of()),
             firstClusterIndex,
@@ -139,6 +148,11 @@ final class RunFixture {
     records.add(
         applyFault(FaultKind.PAUSE, node, 50, true)
             .toStuck("the agent is unreachable", undoCommand));
+    return this;
+  }
+
+  RunFixture addRecord(ControlRecord record) {
+    records.add(record);
     return this;
   }
 

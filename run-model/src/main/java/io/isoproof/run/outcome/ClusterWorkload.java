@@ -9,6 +9,7 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.workload.WorkerCounts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ record ClusterWorkload(
     int clusterIndex,
     List<String> nodes,
     List<PlannedFault> faults,
+    List<WorkerCounts> counts,
     WorkloadTimeline timeline,
     List<WorkloadTimeline> passTimelines) {
 
@@ -78,6 +80,7 @@ record ClusterWorkload(
                   .flatMap(number -> faultsByClusterNumber.getOrDefault(number, List.of()).stream())
                   .sorted(Comparator.comparingInt(PlannedFault::id))
                   .toList(),
+              timelines.listCounts(),
               timeline,
               log.getEndedPasses().isEmpty()
                   ? List.of(timeline)

@@ -18,6 +18,7 @@ import java.util.Optional;
 public record RunEvidence(
     RunDuration duration,
     Coverage coverage,
+    TransactionCounts transactionCounts,
     List<HealthCheck> health,
     long nodeMachineCount,
     long lostNodeMachineCount,
@@ -27,15 +28,16 @@ public record RunEvidence(
   static RunEvidence collectEvidence(
       TestConfiguration configuration, RunLog log, CheckResult result) {
     RunDuration duration = RunDuration.measureDuration(configuration, log);
+    List<ClusterWorkload> workloads = ClusterWorkload.listWorkloads(configuration, log, duration);
     List<ClusterOutcome> clusters =
-        ClusterWorkload.listWorkloads(configuration, log, duration).stream()
-            .map(workload -> ClusterOutcome.decideOutcome(workload, result))
-            .toList();
+        workloads.stream().map(workload -> ClusterOutcome.decideOutcome(workload, result)).toList();
     Coverage coverage =
         clusters.stream().map(ClusterOutcome::coverage).reduce(Coverage::addCoverage).orElseThrow();
     return new RunEvidence(
         duration,
         coverage,
+        TransactionCounts.mergeCounts(
+            workloads.stream().map(TransactionCounts::sumCounts).toList()),
         HealthChecks.evaluateChecks(configuration.health(), log, _ -> true, coverage),
         log.findRunStart().orElseThrow().placement().countNodeMachines(),
         NodeLoss.countLostMachines(log),

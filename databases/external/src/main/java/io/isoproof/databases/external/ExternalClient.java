@@ -33,6 +33,9 @@ final class ExternalClient implements Client {
   private @Nullable ObjectNode openRequest;
   private boolean connected = true;
 
+  /** Whether the reply to the last transaction named a conflict as the cause of its failure. */
+  private boolean hasConflict;
+
   ExternalClient(
       ProgramPool pool,
       ClientProgram program,
@@ -79,6 +82,7 @@ final class ExternalClient implements Client {
 
   @Override
   public void executeTransaction(Transaction transaction) throws Exception {
+    hasConflict = false;
     if (!connected) {
       reopenConnection();
     }
@@ -97,6 +101,10 @@ final class ExternalClient implements Client {
     }
     JsonNode reply = program.exchangeMessages(request, replyTimeout);
     connected = reply.path("connected").asBoolean(true);
+    hasConflict = reply.path("conflict").booleanValue();
+    if (reply.path("replica").booleanValue()) {
+      transaction.markOnReplica();
+    }
     if (reply.hasNonNull("node")) {
       transaction.setNode(ExternalDatabase.findNode(nodes, reply.path("node")));
     }
@@ -143,6 +151,11 @@ final class ExternalClient implements Client {
     return error instanceof ProgramException failure
         ? failure.getOutcome()
         : ErrorOutcome.INDETERMINATE;
+  }
+
+  @Override
+  public boolean isConflict(Exception error) {
+    return hasConflict;
   }
 
   @Override

@@ -69,6 +69,20 @@ class ExternalPluginTest {
     assertThat(database.findPrimaries()).containsExactly(NODES.getLast());
   }
 
+  @ParameterizedTest
+  @CsvSource({"True, true", "None, false"})
+  void replyCanNameAConflictAndAReplica(String value, boolean expected) throws Exception {
+    openDatabase("reply.update(outcome='fail', conflict=%1$s, replica=%1$s)".formatted(value));
+    Transaction transaction =
+        new Transaction(List.of(new MicroOperation.Read(FAULTY_KEY)), NODES.getFirst());
+    Client client = openClient(LONG_TIMEOUT);
+
+    Exception error = catchException(() -> client.executeTransaction(transaction));
+
+    assertThat(client.isConflict(error)).isEqualTo(expected);
+    assertThat(transaction.isOnReplica()).isEqualTo(expected);
+  }
+
   @Test
   void loadDriverStartsTheProgramsOfAllClients(@TempDir Path directory) throws Exception {
     Path pidFile = directory.resolve("pids");

@@ -12,6 +12,9 @@ record SqlClient(SqlDialect dialect, SqlSession writeSession, SqlSession readSes
   @Override
   public void executeTransaction(Transaction transaction) throws SQLException {
     SqlSession session = selectSession(transaction);
+    if (session.getServer().replica()) {
+      transaction.markOnReplica();
+    }
     try {
       session.executeTransaction(transaction);
     } catch (SQLException e) {
@@ -34,6 +37,11 @@ record SqlClient(SqlDialect dialect, SqlSession writeSession, SqlSession readSes
                 && selectSession(transaction).getServer().isCommitRejection(reply))
         ? ErrorOutcome.FAILED
         : ErrorOutcome.INDETERMINATE;
+  }
+
+  @Override
+  public boolean isConflict(Exception error) {
+    return error instanceof SQLException reply && dialect.isConflict(reply);
   }
 
   @Override

@@ -51,6 +51,9 @@ public interface SqlDialect {
   /** Returns whether {@code error} means that the server is a replica or otherwise read-only. */
   boolean isReadOnlyRejection(SQLException error);
 
+  /** Returns whether a concurrent transaction caused {@code error}. */
+  boolean isConflict(SQLException error);
+
   /** Returns the error's code and, for a common one, its name. */
   String describeError(SQLException error);
 }

@@ -27,9 +27,11 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
   static final Map<String, String> FIXED_PARAMETERS =
       Map.of("transactionReplay", "false", "allowLocalInfile", "false");
 
+  private static final int ER_CHECKREAD = 1020;
   private static final int ER_DBACCESS_DENIED_ERROR = 1044;
   private static final int ER_ACCESS_DENIED_ERROR = 1045;
   private static final int ER_BAD_DB_ERROR = 1049;
+  private static final int ER_LOCK_WAIT_TIMEOUT = 1205;
   private static final int ER_LOCK_DEADLOCK = 1213;
   private static final int ER_OPTION_PREVENTS_STATEMENT = 1290;
   private static final int ER_CANT_EXECUTE_IN_READ_ONLY_TRANSACTION = 1792;
@@ -52,13 +54,13 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
 
   private static final Map<Integer, String> ERROR_NAMES =
       Map.of(
-          1020,
+          ER_CHECKREAD,
           "ER_CHECKREAD",
           1047,
           "ER_UNKNOWN_COM_ERROR",
           1180,
           "ER_ERROR_DURING_COMMIT",
-          1205,
+          ER_LOCK_WAIT_TIMEOUT,
           "ER_LOCK_WAIT_TIMEOUT",
           ER_LOCK_DEADLOCK,
           "ER_LOCK_DEADLOCK");
@@ -233,6 +235,12 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
             ER_OPTION_PREVENTS_STATEMENT,
             ER_CANT_EXECUTE_IN_READ_ONLY_TRANSACTION,
             ER_READ_ONLY_MODE)
+        .contains(error.getErrorCode());
+  }
+
+  @Override
+  public boolean isConflict(SQLException error) {
+    return Set.of(ER_CHECKREAD, ER_LOCK_WAIT_TIMEOUT, ER_LOCK_DEADLOCK)
         .contains(error.getErrorCode());
   }
 

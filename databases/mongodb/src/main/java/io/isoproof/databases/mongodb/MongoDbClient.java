@@ -4,12 +4,15 @@ import com.mongodb.ClientSessionOptions;
 import com.mongodb.MongoException;
 import com.mongodb.MongoServerException;
 import com.mongodb.ReadPreference;
+import com.mongodb.ServerAddress;
 import com.mongodb.TransactionOptions;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.connection.ServerType;
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
 import io.isoproof.databases.common.BulkRead;
 import java.time.Duration;
@@ -63,9 +66,22 @@ final class MongoDbClient implements Client {
       try (ClientSession session = client.startSession(SNAPSHOT_SESSION)) {
         lists.executeOperations(session, transaction);
       }
+      if (isSecondary(transaction.getNode())) {
+        transaction.markOnReplica();
+      }
     } else {
       executeOnPrimary(transaction);
     }
+  }
+
+  /** Without an available secondary, the driver reads on the primary. */
+  private boolean isSecondary(Node node) {
+    ServerAddress address = new ServerAddress(node.host(), node.port());
+    return client.getClusterDescription().getServerDescriptions().stream()
+        .anyMatch(
+            server ->
+                server.getType() == ServerType.REPLICA_SET_SECONDARY
+                    && server.getAddress().equals(address));
   }
 
   private void executeOnPrimary(Transaction transaction) {
@@ -103,6 +119,11 @@ final class MongoDbClient implements Client {
   @Override
   public ErrorOutcome classifyError(Exception error, Transaction transaction) {
     return MongoDbErrors.classifyError(error, transaction, serverRecognized);
+  }
+
+  @Override
+  public boolean isConflict(Exception error) {
+    return MongoDbErrors.isConflict(error);
   }
 
   @Override

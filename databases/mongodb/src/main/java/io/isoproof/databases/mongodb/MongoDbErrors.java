@@ -9,6 +9,8 @@ import java.util.Objects;
 
 /** Interprets the driver's exceptions by their codes and labels. */
 final class MongoDbErrors {
+  private static final int WRITE_CONFLICT = 112;
+
   private MongoDbErrors() {}
 
   /**
@@ -31,6 +33,10 @@ final class MongoDbErrors {
         && reply.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL)
         && !reply.hasErrorLabel(MongoException.UNKNOWN_TRANSACTION_COMMIT_RESULT_LABEL)
         && !reply.getResponse().containsKey("writeConcernError");
+  }
+
+  static boolean isConflict(Exception error) {
+    return error instanceof MongoServerException reply && reply.getCode() == WRITE_CONFLICT;
   }
 
   static String describeError(Exception error) {

@@ -55,6 +55,12 @@ class MongoDbErrorsTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"112, true", "251, false"})
+  void onlyAWriteConflictIsAConflict(int code, boolean expected) {
+    assertThat(MongoDbErrors.isConflict(createReply("code: " + code))).isEqualTo(expected);
+  }
+
   @Test
   void describesAReplyByItsCodeAlone() {
     assertThat(

@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
   private static final String SERIALIZATION_FAILURE = "40001";
   private static final String DEADLOCK_DETECTED = "40P01";
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String INVALID_AUTHORIZATION_CLASS = "28";
   private static final String INVALID_CATALOG_NAME = "3D000";
   private static final String READ_ONLY_SQL_TRANSACTION = "25006";
@@ -52,7 +53,7 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
           "connection_failure",
           "25P03",
           "idle_in_transaction_session_timeout",
-          "55P03",
+          LOCK_NOT_AVAILABLE,
           "lock_not_available",
           "57P01",
           "admin_shutdown");
@@ -153,6 +154,12 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
   @Override
   public boolean isReadOnlyRejection(SQLException error) {
     return Set.of(READ_ONLY_SQL_TRANSACTION, FEATURE_NOT_SUPPORTED).contains(getState(error));
+  }
+
+  @Override
+  public boolean isConflict(SQLException error) {
+    return Set.of(SERIALIZATION_FAILURE, DEADLOCK_DETECTED, LOCK_NOT_AVAILABLE)
+        .contains(getState(error));
   }
 
   @Override

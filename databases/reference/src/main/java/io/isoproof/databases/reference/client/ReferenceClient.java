@@ -27,6 +27,11 @@ record ReferenceClient(TransactionSender sender, Duration timeout) implements Cl
   }
 
   @Override
+  public boolean isConflict(Exception error) {
+    return error instanceof StoreException failure && failure.getCode() == ErrorCode.WRITE_CONFLICT;
+  }
+
+  @Override
   public String describeError(Exception error) {
     return error instanceof StoreException failure
         ? failure.getCode().name()
