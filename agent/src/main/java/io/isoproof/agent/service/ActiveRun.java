@@ -323,6 +323,7 @@ final class ActiveRun {
 
   /** Stops every process, and returns the delivery of the report that says so. */
   CompletableFuture<Void> interruptAndReport() {
+    supervisor.listProcesses().forEach(SupervisedProcess::expectAgentExit);
     interruptRun();
     return reportSender.sendFinalReport();
   }

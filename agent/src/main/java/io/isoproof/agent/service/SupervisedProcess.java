@@ -32,6 +32,9 @@ final class SupervisedProcess {
   private static final Duration ORPHAN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MIN_RESTART_INTERVAL = Duration.ofSeconds(1);
 
+  /** A machine's shutdown ends the monitors and signals the agent within this time. */
+  private static final Duration SHUTDOWN_SIGNAL_DELAY = Duration.ofSeconds(1);
+
   private final String name;
   private final ProcessControl control;
   private final LongSupplier clockMillis;
@@ -53,6 +56,12 @@ final class SupervisedProcess {
   /** Whether the main process of a node that has never been ready has left a daemon behind. */
   private boolean hasUndeclaredDaemon;
 
+  /** When the supervision loop last found that the monitor had not been killed. */
+  private volatile long monitorSeenMillis;
+
+  /** Whether the agent is exiting on a signal, which may have ended the monitor too. */
+  private volatile boolean agentExiting;
+
   /** {@code onEvent} is run after each new journal entry. */
   SupervisedProcess(
       String name, ProcessControl control, LongSupplier clockMillis, Runnable onEvent) {
@@ -60,6 +69,7 @@ final class SupervisedProcess {
     this.control = control;
     this.clockMillis = clockMillis;
     this.onEvent = onEvent;
+    monitorSeenMillis = clockMillis.getAsLong();
     startInterrupted = control.hasInterruptedStart();
     lastLaunchMillis = clockMillis.getAsLong() - MIN_RESTART_INTERVAL.toMillis();
   }
@@ -305,7 +315,7 @@ final class SupervisedProcess {
       recordExit(process, Kind.STOP_FAILED, result.abnormalExitCode());
       return "crashed during its shutdown, with code " + result.abnormalExitCode().getAsInt();
     }
-    if (result.unobserved()) {
+    if (result.unobserved() && !(agentExiting && control.isMonitorKilled())) {
       String description = "was asked to stop, and its server's exit code could not be read";
       updateRecord(addEvent(process, Kind.STOP_UNOBSERVED, description));
       return description;
@@ -321,10 +331,11 @@ final class SupervisedProcess {
     if (startInterrupted) {
       return false;
     }
-    return hasExited(getRecord())
-        || hasLostMonitor(getRecord())
-        || isOverdueOrphan()
-        || isRestartedByAgent(getRecord());
+    if (hasLostMonitor(getRecord())) {
+      return clockMillis.getAsLong() - monitorSeenMillis > SHUTDOWN_SIGNAL_DELAY.toMillis();
+    }
+    monitorSeenMillis = clockMillis.getAsLong();
+    return hasExited(getRecord()) || isOverdueOrphan() || isRestartedByAgent(getRecord());
   }
 
   /** A worker or checker loses its pipes when the agent restarts, and must then exit. */
@@ -337,6 +348,11 @@ final class SupervisedProcess {
 
   private boolean hasExited(ProcessRecord process) {
     return process.expectsProcess() && !control.isAlive();
+  }
+
+  /** Makes the loss of the monitor a part of the agent's exit, and so of an interruption. */
+  void expectAgentExit() {
+    agentExiting = true;
   }
 
   private boolean hasLostMonitor(ProcessRecord process) {
@@ -362,7 +378,7 @@ final class SupervisedProcess {
   private void detectExit() throws IOException {
     completeInterruptedStart();
     ProcessRecord process = getRecord();
-    if (!hasExited(process) && !hasLostMonitor(process)) {
+    if (hasLostMonitor(process) ? agentExiting : !hasExited(process)) {
       return;
     }
     int survivorCount = control.killProcess(() -> {});

@@ -309,6 +309,19 @@ class AgentServiceTest {
         .containsExactly(Kind.STOPPED, Kind.STOP_FAILED);
   }
 
+  /** In a reboot, the monitor, the node and the agent get SIGTERM at about the same time. */
+  @Test
+  void monitorThatEndsTogetherWithItsAgentIsAnInterruption() {
+    node.monitorKilled = true;
+    node.alive = false;
+    node.stopResult = new ProcessControl.StopResult(false, OptionalInt.empty(), true);
+    advanceClock(Duration.ofMillis(100));
+    var _ = service.close();
+    assertThat(link.reports.getLast().status().processes().getFirst().events())
+        .extracting(ProcessEvent::kind)
+        .containsExactly(Kind.STOPPED);
+  }
+
   @Test
   void nodeWhoseDirectoryWasReplacedStaysDown() throws IOException {
     markReady();

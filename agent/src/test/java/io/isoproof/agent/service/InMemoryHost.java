@@ -251,6 +251,7 @@ final class InMemoryHost implements AgentHost {
     boolean alive;
     boolean suspended;
     boolean poweredOff;
+    boolean monitorKilled;
     boolean hasRunDirectory;
     StopResult stopResult = new StopResult(false, OptionalInt.empty());
     boolean diskFull;
@@ -367,6 +368,11 @@ final class InMemoryHost implements AgentHost {
     @Override
     public void markReady() {
       hasRunDirectory = true;
+    }
+
+    @Override
+    public boolean isMonitorKilled() {
+      return monitorKilled;
     }
 
     @Override
