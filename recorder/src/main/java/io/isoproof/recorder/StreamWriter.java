@@ -1,6 +1,7 @@
 package io.isoproof.recorder;
 
 import io.isoproof.history.ClockSample;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.network.NetworkStreamWriter;
 import java.time.Duration;
 import java.util.List;
@@ -15,10 +16,10 @@ public interface StreamWriter extends AutoCloseable {
     /**
      * The batches with a sequence number below {@code batchCount} are recorded.
      *
-     * @param invocationTotal the highest count of the run's recorded invocations that a recorder
+     * @param invocationCounts the highest counts of the run's recorded invocations that a recorder
      *     reported
      */
-    void onAcknowledged(long batchCount, long invocationTotal);
+    void onAcknowledged(long batchCount, InvocationCounts invocationCounts);
 
     /**
      * A recorder replied. Called for every reply, before the acknowledgement that it completes. An
@@ -67,10 +68,10 @@ public interface StreamWriter extends AutoCloseable {
    * Appends an encoded batch without blocking. The caller must not modify {@code batch} afterwards,
    * and bounds memory by not invoking further operations while batches are unacknowledged.
    *
-   * @param invocationCount the number of invocations in {@code batch}
+   * @param invocationCounts the invocations in {@code batch}
    * @return the batch's sequence number: 0, 1, 2 and so on, in call order
    */
-  long append(byte[] batch, int invocationCount);
+  long append(byte[] batch, InvocationCounts invocationCounts);
 
   /** Waits until every batch appended so far is recorded; returns false on timeout or failure. */
   boolean awaitAcknowledged(Duration timeout) throws InterruptedException;

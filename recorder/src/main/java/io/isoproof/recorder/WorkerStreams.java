@@ -1,5 +1,6 @@
 package io.isoproof.recorder;
 
+import io.isoproof.history.batch.InvocationCounts;
 import java.util.Map;
 
 /**
@@ -7,4 +8,4 @@ import java.util.Map;
  *
  * @param lengths the number of batches of each worker stream
  */
-public record WorkerStreams(Map<Integer, Long> lengths, long invocationTotal) {}
+public record WorkerStreams(Map<Integer, Long> lengths, InvocationCounts invocationCounts) {}

@@ -2,6 +2,7 @@ package io.isoproof.workload;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.history.batch.InvocationCounts;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -27,19 +28,20 @@ public sealed interface KeySelection {
   record Marker(long key) implements KeySelection {}
 
   /**
-   * One of {@code shareCount} parts of the keys that had not retired at {@code retiredTotal} and
-   * have been live up to {@code invocationTotal}.
+   * One of {@code shareCount} parts of the keys that had not retired at {@code retiredCounts} and
+   * have been live up to {@code lastCounts}.
    */
-  record Recent(long retiredTotal, long invocationTotal, int shareIndex, int shareCount)
+  record Recent(
+      InvocationCounts retiredCounts, InvocationCounts lastCounts, int shareIndex, int shareCount)
       implements KeySelection {}
 
   /**
-   * The keys of {@code ranges} that had retired at {@code retiredTotal}. Their reads take no part
+   * The keys of {@code ranges} that had retired at {@code retiredCounts}. Their reads take no part
    * in cycles.
    *
    * @param ranges indexes of key ranges, numbered within the cluster
    */
-  record Older(long retiredTotal, List<Integer> ranges) implements KeySelection {}
+  record Older(InvocationCounts retiredCounts, List<Integer> ranges) implements KeySelection {}
 
   /**
    * Keys for which an earlier read lacked a committed append.

@@ -1,62 +1,108 @@
 package io.isoproof.workload;
 
+import static io.isoproof.workload.shape.Preconditions.requireRange;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.isoproof.history.digest.KeyRanges;
+import io.isoproof.workload.shape.FixedShape;
+import io.isoproof.workload.shape.KeyDistribution;
+import io.isoproof.workload.shape.Shape;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The shape of a list-append workload. Every worker process of a run has the same options.
+ * A list-append workload. Every worker process of a run has the same options, and the run's log
+ * stores them.
  *
- * @param liveKeyCount the number of key slots, each of which has one live key at a time
- * @param appendsPerKey the mean number of append attempts after which a key retires
+ * @param shapes the shapes through which the workers rotate. Their key spaces are numbered in this
+ *     order
  * @param lookahead how many invocations a worker records ahead of the one that it runs. 0 waits for
  *     the recorders before each transaction. {@link #ADAPTIVE_LOOKAHEAD} follows the measured
  *     latencies.
  * @param timeoutMillis the limit for one transaction
  */
-public record WorkloadOptions(
-    int minOperationCount,
-    int maxOperationCount,
-    double readFraction,
-    int liveKeyCount,
-    KeyDistribution keyDistribution,
-    double keySkew,
-    int appendsPerKey,
-    int lookahead,
-    long timeoutMillis) {
+public record WorkloadOptions(List<Shape> shapes, int lookahead, long timeoutMillis) {
   public static final int ADAPTIVE_LOOKAHEAD = -1;
   public static final int MAX_LOOKAHEAD = 16;
+  public static final int MAX_SHAPE_COUNT = 16;
+  public static final long DEFAULT_TIMEOUT_MILLIS = 2_000;
 
   public WorkloadOptions {
-    requireRange("minOperationCount", minOperationCount, 1, 1_000);
-    requireRange("maxOperationCount", maxOperationCount, minOperationCount, 1_000);
-    requireRange("readFraction", readFraction, 0, 1);
-    requireRange("liveKeyCount", liveKeyCount, 1, 10_000_000);
-    requireRange("keySkew", keySkew, keyDistribution == KeyDistribution.EXPONENTIAL ? 1 : 0, 100);
-    requireRange("appendsPerKey", appendsPerKey, 1, 10_000);
+    shapes = List.copyOf(shapes);
+    requireRange("the number of shapes", shapes.size(), 1, MAX_SHAPE_COUNT);
     requireRange("lookahead", lookahead, ADAPTIVE_LOOKAHEAD, MAX_LOOKAHEAD);
     requireRange("timeoutMillis", timeoutMillis, 1, 3_600_000);
   }
 
-  /** Returns the standard workload for a run of {@code workerCount} workers. */
-  public static WorkloadOptions createStandard(int workerCount) {
+  /** A history from before the rotation of shapes has the fields of its one shape instead. */
+  @JsonCreator
+  static WorkloadOptions decodeOptions(
+      @JsonProperty("shapes") @Nullable List<Shape> shapes,
+      @JsonProperty("minOperationCount") int minOperationCount,
+      @JsonProperty("maxOperationCount") int maxOperationCount,
+      @JsonProperty("readFraction") double readFraction,
+      @JsonProperty("liveKeyCount") int liveKeyCount,
+      @JsonProperty("keyDistribution") KeyDistribution keyDistribution,
+      @JsonProperty("keySkew") double keySkew,
+      @JsonProperty("appendsPerKey") int appendsPerKey,
+      @JsonProperty("lookahead") int lookahead,
+      @JsonProperty("timeoutMillis") long timeoutMillis) {
     return new WorkloadOptions(
-        1, 4, 0.5, 25 * workerCount, KeyDistribution.ZIPF, 0.8, 32, ADAPTIVE_LOOKAHEAD, 2_000);
-  }
-
-  public WorkloadOptions withLookahead(int newLookahead) {
-    return new WorkloadOptions(
-        minOperationCount,
-        maxOperationCount,
-        readFraction,
-        liveKeyCount,
-        keyDistribution,
-        keySkew,
-        appendsPerKey,
-        newLookahead,
+        shapes != null
+            ? shapes
+            : List.of(
+                FixedShape.createCustom(
+                    minOperationCount,
+                    maxOperationCount,
+                    readFraction,
+                    liveKeyCount,
+                    keyDistribution,
+                    keySkew,
+                    appendsPerKey)),
+        lookahead,
         timeoutMillis);
   }
 
-  private static void requireRange(String name, Number value, long minimum, long maximum) {
-    if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
-      throw new IllegalArgumentException(
-          name + " must be between " + minimum + " and " + maximum + ", but is " + value);
-    }
+  /** Returns a workload of {@code shape} alone, with the default lookahead and timeout. */
+  public static WorkloadOptions of(Shape shape) {
+    return new WorkloadOptions(List.of(shape), ADAPTIVE_LOOKAHEAD, DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  /** Returns a workload of the standard shape alone, for {@code workerCount} workers. */
+  public static WorkloadOptions createStandard(int workerCount) {
+    return of(FixedShape.createStandard(workerCount));
+  }
+
+  public WorkloadOptions withLookahead(int newLookahead) {
+    return new WorkloadOptions(shapes, newLookahead, timeoutMillis);
+  }
+
+  /** Returns the lowest fraction of appends among the operations of any turn. */
+  public double computeMinAppendFraction() {
+    return 1 - shapes.stream().mapToDouble(Shape::getMaxReadFraction).max().orElseThrow();
+  }
+
+  /** Returns whether the transactions of every shape have reads. */
+  public boolean hasReads() {
+    return shapes.stream().allMatch(shape -> shape.getMaxReadFraction() > 0);
+  }
+
+  /** Returns the shape of each key space; see {@link KeyRanges#findKeySpace}. */
+  public List<Shape> listShapesByKeySpace() {
+    return shapes.stream()
+        .flatMap(shape -> Collections.nCopies(shape.listKeySpaces().size(), shape).stream())
+        .toList();
+  }
+
+  /** Returns the name of the shape that uses {@code key}. A marker's key has none. */
+  public Optional<String> findShapeName(long key) {
+    int index = KeyRanges.findKeySpace(key);
+    List<Shape> shapesByKeySpace = listShapesByKeySpace();
+    return index == KeyRanges.NO_KEY_SPACE || index >= shapesByKeySpace.size()
+        ? Optional.empty()
+        : Optional.of(shapesByKeySpace.get(index).name());
   }
 }

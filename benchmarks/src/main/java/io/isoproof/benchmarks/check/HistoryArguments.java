@@ -4,8 +4,8 @@ import io.isoproof.benchmarks.generator.DataLoss;
 import io.isoproof.benchmarks.generator.GeneratorOptions;
 import io.isoproof.benchmarks.generator.Isolation;
 import io.isoproof.proof.AnomalyType;
-import io.isoproof.workload.KeyDistribution;
-import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.shape.FixedShape;
+import io.isoproof.workload.shape.KeyDistribution;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -13,8 +13,7 @@ import picocli.CommandLine.Option;
 /** The command-line options that determine a history. The defaults are the standard workload. */
 final class HistoryArguments {
   private static final int DEFAULT_WORKER_COUNT = 400;
-  private static final WorkloadOptions STANDARD =
-      WorkloadOptions.createStandard(DEFAULT_WORKER_COUNT);
+  private static final FixedShape STANDARD = FixedShape.createStandard(DEFAULT_WORKER_COUNT);
   private static final long MIN_TRANSACTION_COUNT = 20_000;
 
   @Option(
@@ -133,16 +132,14 @@ final class HistoryArguments {
         transactionCount,
         workerCount,
         Math.min(streamCount, workerCount),
-        new WorkloadOptions(
+        FixedShape.createCustom(
             STANDARD.minOperationCount(),
             maxOperationCount,
             readFraction,
             liveKeyCount,
             keyDistribution,
             keyDistribution.getDefaultSkew(),
-            appendsPerKey,
-            STANDARD.lookahead(),
-            STANDARD.timeoutMillis()),
+            appendsPerKey),
         new GeneratorOptions.Keys(
             permanentKeyCount, permanentKeyCount == 0 ? 0 : permanentFraction, sparse),
         new GeneratorOptions.FinalReads(retirementReadFraction, !omitsSweep),

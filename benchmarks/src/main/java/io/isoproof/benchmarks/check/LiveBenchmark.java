@@ -10,6 +10,7 @@ import io.isoproof.coordinator.supervisor.CheckerMessage.FinishCheck;
 import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys;
 import io.isoproof.coordinator.supervisor.CheckerMessage.ListDigests;
 import io.isoproof.coordinator.supervisor.CheckerMessage.ListIncompleteKeys;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.report.CheckReport;
@@ -136,8 +137,8 @@ public final class LiveBenchmark implements Callable<Integer> {
       awaitCatchUp(follower, replay);
       long transactionCount = replay.getTransactionCount();
       Stopwatch stopwatch = new Stopwatch(follower);
-      ListDigests digestRequest =
-          new ListDigests(1, replay.getBatchCounts(), transactionCount, transactionCount);
+      InvocationCounts counts = InvocationCounts.of(transactionCount);
+      ListDigests digestRequest = new ListDigests(1, replay.getBatchCounts(), counts, counts);
       ExpectedDigests digests = follower.sendRequest(digestRequest, DigestsListed.class).digests();
       String digestTime = stopwatch.takeInterval();
       if (recordedRun == null) {

@@ -7,6 +7,7 @@ import io.isoproof.recorder.protocol.GroupState;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.MessageCodec;
 import io.isoproof.recorder.protocol.StreamCounts;
+import io.isoproof.recorder.protocol.StreamInvocations;
 import io.isoproof.transport.Connection;
 import io.isoproof.transport.ConnectionHandler;
 import io.isoproof.transport.Listener;
@@ -80,7 +81,7 @@ final class ReplayRecorder implements ConnectionHandler, AutoCloseable {
                 0,
                 StreamCounts.copyOf(lengths),
                 StreamCounts.EMPTY,
-                StreamCounts.EMPTY);
+                StreamInvocations.EMPTY);
     ByteBuf frame = connection.getChannel().alloc().ioBuffer();
     MessageCodec.encode(reply, frame);
     connection.sendFrame(frame);

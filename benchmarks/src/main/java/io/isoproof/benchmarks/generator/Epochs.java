@@ -36,7 +36,7 @@ record Epochs(long transactionCount, int count) {
   }
 
   private static long findMaxKeyLifetime(GeneratorOptions options) {
-    KeySpace keySpace = new KeySpace(options.workload(), options.workerCount());
+    KeySpace keySpace = options.createKeySpace();
     return IntStream.range(0, keySpace.getSlotCount())
         .mapToLong(
             slot -> keySpace.getRetirementTotal(slot, 1) - keySpace.getRetirementTotal(slot, 0))

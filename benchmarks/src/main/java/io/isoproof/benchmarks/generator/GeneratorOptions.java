@@ -2,6 +2,9 @@ package io.isoproof.benchmarks.generator;
 
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.generator.KeyLayout;
+import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.shape.FixedShape;
 import java.util.List;
 
 /**
@@ -15,7 +18,7 @@ public record GeneratorOptions(
     long transactionCount,
     int workerCount,
     int streamCount,
-    WorkloadOptions workload,
+    FixedShape workload,
     Keys keys,
     FinalReads finalReads,
     Isolation isolation,
@@ -24,6 +27,10 @@ public record GeneratorOptions(
     double timeoutFraction,
     Delay lateCommits,
     Planting planting) {
+
+  KeySpace createKeySpace() {
+    return new KeyLayout(WorkloadOptions.of(workload), workerCount).getKeySpace(0);
+  }
 
   ProcessIds getProcessIds() {
     return new ProcessIds(workerCount, streamCount);

@@ -43,7 +43,7 @@ final class KeyTable {
     this.output = output;
     this.random = random;
     wipeIndex = options.dataLoss() == DataLoss.WIPE ? options.transactionCount() / 2 : NO_WIPE;
-    keySpace = new KeySpace(options.workload(), options.workerCount());
+    keySpace = options.createKeySpace();
     liveKeys = new SimulatedKey[keySpace.getSlotCount() + options.keys().permanentCount()];
     retirementIndexes = new long[liveKeys.length];
     appendCounts = new int[Math.multiplyExact(liveKeys.length, options.streamCount())];

@@ -1,7 +1,7 @@
 package io.isoproof.benchmarks.generator;
 
 import io.isoproof.history.Outcome;
-import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.shape.FixedShape;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -157,7 +157,7 @@ final class Simulation {
         return;
       }
     }
-    WorkloadOptions workload = options.workload();
+    FixedShape workload = options.workload();
     int operationCount =
         random.nextInt(workload.minOperationCount(), workload.maxOperationCount() + 1);
     for (int count = 0; count < operationCount; count++) {

@@ -1,5 +1,6 @@
 package io.isoproof.benchmarks.overhead;
 
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.WriterStatistics;
 import io.isoproof.workload.Histograms;
@@ -23,10 +24,10 @@ final class DiscardingWriter implements StreamWriter {
   }
 
   @Override
-  public synchronized long append(byte[] batch, int invocationCount) {
+  public synchronized long append(byte[] batch, InvocationCounts counts) {
     long sequence = batchCount++;
-    long total = invocationTotal.addAndGet(invocationCount);
-    acknowledger.execute(() -> listener.onAcknowledged(sequence + 1, total));
+    long total = invocationTotal.addAndGet(counts.computeSum());
+    acknowledger.execute(() -> listener.onAcknowledged(sequence + 1, InvocationCounts.of(total)));
     return sequence;
   }
 

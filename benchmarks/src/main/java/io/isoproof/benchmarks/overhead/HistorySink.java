@@ -1,5 +1,6 @@
 package io.isoproof.benchmarks.overhead;
 
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RoundTrip;
@@ -47,8 +48,8 @@ final class HistorySink {
   private record OffsetListener(StreamWriter.Listener target, long offset)
       implements StreamWriter.Listener {
     @Override
-    public void onAcknowledged(long batchCount, long invocationTotal) {
-      target.onAcknowledged(batchCount, invocationTotal + offset);
+    public void onAcknowledged(long batchCount, InvocationCounts counts) {
+      target.onAcknowledged(batchCount, counts.addCounts(InvocationCounts.of(offset)));
     }
 
     @Override
@@ -64,9 +65,9 @@ final class HistorySink {
 
   private record CountingWriter(StreamWriter target, AtomicLong counter) implements StreamWriter {
     @Override
-    public long append(byte[] batch, int invocationCount) {
-      counter.addAndGet(invocationCount);
-      return target.append(batch, invocationCount);
+    public long append(byte[] batch, InvocationCounts counts) {
+      counter.addAndGet(counts.computeSum());
+      return target.append(batch, counts);
     }
 
     @Override

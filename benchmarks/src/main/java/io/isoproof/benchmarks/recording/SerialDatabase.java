@@ -3,7 +3,7 @@ package io.isoproof.benchmarks.recording;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Request;
-import io.isoproof.workload.KeyDistribution;
+import io.isoproof.workload.shape.KeyDistribution;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;

@@ -5,6 +5,7 @@ import io.isoproof.history.Timing;
 import io.isoproof.history.batch.BatchEncoder;
 import io.isoproof.history.batch.ClockSampler;
 import io.isoproof.history.batch.Completion;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.batch.Request;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderGroup;
@@ -84,7 +85,7 @@ final class StreamLoad implements StreamWriter.Listener {
   }
 
   @Override
-  public void onAcknowledged(long acknowledgedCount, long invocationTotal) {
+  public void onAcknowledged(long acknowledgedCount, InvocationCounts counts) {
     acknowledgedBatchCount = acknowledgedCount;
   }
 
@@ -119,7 +120,7 @@ final class StreamLoad implements StreamWriter.Listener {
     }
     if (encoder.hasOperations()) {
       int addedCount = encoder.getInvocationCount();
-      batchCount = writer.append(encoder.finishBatch(), addedCount) + 1;
+      batchCount = writer.append(encoder.finishBatch(), InvocationCounts.of(addedCount)) + 1;
     }
   }
 

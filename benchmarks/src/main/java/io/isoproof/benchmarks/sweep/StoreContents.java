@@ -4,11 +4,11 @@ import io.isoproof.databases.reference.protocol.Varints;
 import io.isoproof.databases.reference.storage.Checkpoint;
 import io.isoproof.databases.reference.storage.CheckpointStore;
 import io.isoproof.databases.reference.storage.LogPosition;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListSum;
-import io.isoproof.workload.generator.KeySpace;
-import io.isoproof.workload.generator.RangeKeys;
+import io.isoproof.workload.generator.KeyLayout;
 import io.isoproof.workload.generator.SweepShare;
 import io.isoproof.workload.generator.UniqueNumbers;
 import io.netty.buffer.ByteBuf;
@@ -22,15 +22,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Synthetic lists for the keys that a run of {@code transactionCount} transactions uses.
+ * Synthetic lists for the keys that a run with the invocation {@code counts} uses.
  *
  * @param streamCount the number of worker processes whose values the lists contain
  */
-record StoreContents(KeySpace keySpace, long transactionCount, int streamCount) {
+record StoreContents(KeyLayout layout, InvocationCounts counts, int streamCount) {
   /** The mean is 25, because about 78% of a key's 32 appends commit. */
   private static final int MIN_LIST_LENGTH = 18;
 
@@ -38,9 +37,7 @@ record StoreContents(KeySpace keySpace, long transactionCount, int streamCount) 
   private static final int KEYS_PER_CHECKPOINT = 250_000;
 
   long countKeys() {
-    return IntStream.range(0, keySpace.getSlotCount())
-        .mapToLong(slot -> keySpace.getGeneration(slot, transactionCount) + 1)
-        .sum();
+    return layout.countKeys(counts);
   }
 
   long[] generateList(long key) {
@@ -54,21 +51,24 @@ record StoreContents(KeySpace keySpace, long transactionCount, int streamCount) 
     return values;
   }
 
-  RangeKeys listOlderKeys() {
-    return new RangeKeys(keySpace, transactionCount);
+  List<Integer> listOlderRanges() {
+    return layout.listRetiredRanges(counts);
+  }
+
+  LongList listOlderKeys(int range) {
+    return layout.listRetiredKeys(range, counts);
   }
 
   /** Returns what a checker that has a read of every list would expect. */
   ExpectedDigests computeDigests() {
-    RangeKeys keys = listOlderKeys();
+
     return new ExpectedDigests(
         Map.of(),
-        IntStream.range(0, keys.countRanges())
-            .parallel()
-            .mapToObj(
+        listOlderRanges().parallelStream()
+            .map(
                 range -> {
                   ListSum sum = new ListSum();
-                  keys.listKeys(range).forEach(key -> sum.addList(key, generateList(key)));
+                  listOlderKeys(range).forEach(key -> sum.addList(key, generateList(key)));
                   return sum.createDigest(KeyRanges.getFirstKey(range), List.of());
                 })
             .toList());
@@ -93,7 +93,8 @@ record StoreContents(KeySpace keySpace, long transactionCount, int streamCount) 
   }
 
   private void writeDocuments(Path directory) throws IOException {
-    SweepShare allKeys = new SweepShare(keySpace, 0, transactionCount, 0, 1, KEYS_PER_CHECKPOINT);
+    SweepShare allKeys =
+        new SweepShare(layout, InvocationCounts.ZERO, counts, 0, 1, KEYS_PER_CHECKPOINT);
     try (CheckpointStore store = new CheckpointStore(directory)) {
       long logIndex = 0;
       for (Iterator<LongList> chunks = allKeys.streamChunks().iterator(); chunks.hasNext(); ) {

@@ -8,6 +8,7 @@ import io.isoproof.benchmarks.check.CountConverter;
 import io.isoproof.benchmarks.overhead.ReferenceNodes;
 import io.isoproof.benchmarks.recording.LaunchOptions;
 import io.isoproof.benchmarks.recording.RecorderProcesses;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.recorder.ClockFault;
@@ -21,7 +22,7 @@ import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.WorkloadOptions;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +55,7 @@ public final class SweepBenchmark implements Callable<Integer> {
   private static final int WORKER_COUNT = PROCESS_COUNT * WORKERS_PER_PROCESS;
   private static final WorkloadOptions WORKLOAD = WorkloadOptions.createStandard(WORKER_COUNT);
   private static final long PROBE_TASK_ID = 1;
-  private static final long PROBE_KEY = KeySpace.computeMarkerKey(0, "benchmark");
+  private static final long PROBE_KEY = KeyLayout.computeMarkerKey(0, "benchmark");
   private static final long SWEEP_TASK_ID = 2;
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
@@ -90,7 +91,10 @@ public final class SweepBenchmark implements Callable<Integer> {
   public Integer call() throws Exception {
     Path directory = Files.createTempDirectory("isoproof-sweep");
     StoreContents contents =
-        new StoreContents(new KeySpace(WORKLOAD, WORKER_COUNT), transactionCount, PROCESS_COUNT);
+        new StoreContents(
+            new KeyLayout(WORKLOAD, WORKER_COUNT),
+            InvocationCounts.of(transactionCount),
+            PROCESS_COUNT);
     try {
       recordSweep(directory, contents);
       try (RunHistory history = RunHistory.open(directory)) {
@@ -132,10 +136,10 @@ public final class SweepBenchmark implements Callable<Integer> {
       StoreContents contents)
       throws Exception {
     ExpectedDigests digests = recordsLists ? null : contents.computeDigests();
-    int rangeCount = contents.listOlderKeys().countRanges();
+
     List<WorkerRequest> requests =
         IntStream.range(0, PROCESS_COUNT)
-            .mapToObj(index -> createRead(index, rangeCount, digests))
+            .mapToObj(index -> createRead(index, contents, digests))
             .toList();
     CpuMeter nodeMeter = new CpuMeter("nodes", nodes.getProcesses());
     CpuMeter workerMeter =
@@ -165,24 +169,27 @@ public final class SweepBenchmark implements Callable<Integer> {
 
   /** Returns one process's part of the sweep: its recent keys and its ranges, on each node. */
   private WorkerRequest createRead(
-      int processIndex, int rangeCount, @Nullable ExpectedDigests digests) {
+      int processIndex, StoreContents contents, @Nullable ExpectedDigests digests) {
     List<NodeRead> reads = new ArrayList<>();
+    List<Integer> allRanges = contents.listOlderRanges();
     List<Integer> processRanges =
-        IntStream.iterate(processIndex, range -> range < rangeCount, range -> range + PROCESS_COUNT)
-            .boxed()
+        IntStream.iterate(
+                processIndex, index -> index < allRanges.size(), index -> index + PROCESS_COUNT)
+            .mapToObj(allRanges::get)
             .toList();
     for (int node = 0; node < nodeCount; node++) {
       int nodeIndex = node;
       List<Integer> ranges =
-          processRanges.stream()
-              .filter(range -> !readsOneNode || range / PROCESS_COUNT % nodeCount == nodeIndex)
+          IntStream.range(0, processRanges.size())
+              .filter(index -> !readsOneNode || index % nodeCount == nodeIndex)
+              .mapToObj(processRanges::get)
               .toList();
       reads.add(
           new NodeRead(
               node,
               new KeySelection.Recent(
-                  transactionCount, transactionCount, processIndex, PROCESS_COUNT)));
-      reads.add(new NodeRead(node, new KeySelection.Older(transactionCount, ranges)));
+                  contents.counts(), contents.counts(), processIndex, PROCESS_COUNT)));
+      reads.add(new NodeRead(node, new KeySelection.Older(contents.counts(), ranges)));
     }
     return new WorkerRequest.Read(
         SWEEP_TASK_ID,

@@ -6,8 +6,7 @@ import io.isoproof.history.digest.DigestFinder;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListDigest;
-import io.isoproof.workload.generator.KeySpace;
-import io.isoproof.workload.generator.RangeKeys;
+import io.isoproof.workload.generator.KeyLayout;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -21,13 +20,13 @@ final class SweepVerifier {
   static void verifyHistory(HistorySource history, StoreContents contents) {
     LongSet readKeys = verifyReads(history, contents);
     Set<ListDigest> expectedDigests = Set.copyOf(contents.computeDigests().digests());
-    RangeKeys olderKeys = contents.listOlderKeys();
+
     for (DigestRead read : new DigestFinder(history).findReads()) {
       if (!expectedDigests.contains(read.digest())) {
         throw new IllegalStateException(
             "wrong answer: " + read.digest() + " differs from the stored lists");
       }
-      readKeys.addAll(olderKeys.listKeys(KeyRanges.findRange(read.digest().firstKey())));
+      readKeys.addAll(contents.listOlderKeys(KeyRanges.findRange(read.digest().firstKey())));
     }
     if (readKeys.size() != contents.countKeys()) {
       throw new IllegalStateException(
@@ -43,7 +42,7 @@ final class SweepVerifier {
       history.readBlock(blockIndex, block);
       for (int operation = 0; operation < block.getOperationCount(); operation++) {
         long key = block.getKeys()[block.getKeyIndexes()[operation]];
-        if (block.getKinds()[operation] == TransactionBlock.READ && !KeySpace.isMarkerKey(key)) {
+        if (block.getKinds()[operation] == TransactionBlock.READ && !KeyLayout.isMarkerKey(key)) {
           if (!matchesList(block, block.getArguments()[operation], contents.generateList(key))) {
             throw new IllegalStateException(
                 "wrong answer: the read of key " + key + " differs from the stored list");

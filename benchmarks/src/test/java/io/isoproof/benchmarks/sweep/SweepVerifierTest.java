@@ -8,8 +8,9 @@ import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.workload.WorkloadOptions;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +19,14 @@ import org.junit.jupiter.api.Test;
 
 class SweepVerifierTest {
   private final StoreContents contents =
-      new StoreContents(new KeySpace(WorkloadOptions.createStandard(1), 1), 0, 4);
+      new StoreContents(
+          new KeyLayout(WorkloadOptions.createStandard(1), 1), InvocationCounts.ZERO, 4);
   private final List<MicroOperation> reads = new ArrayList<>();
 
   @BeforeEach
   void readEveryKey() {
-    for (long key = 0; key < contents.countKeys(); key++) {
+    for (long key :
+        contents.layout().streamLiveKeys(contents.counts(), contents.counts()).toArray()) {
       reads.add(new MicroOperation.Read(key, LongList.of(contents.generateList(key))));
     }
   }
@@ -43,8 +46,11 @@ class SweepVerifierTest {
 
   @Test
   void rejectsTheListOfAnotherKey() {
-    reads.set(3, new MicroOperation.Read(3, LongList.of(contents.generateList(4))));
-    assertThatIllegalStateException().isThrownBy(this::verifyReads).withMessageContaining("key 3");
+    long key = reads.get(3).key();
+    reads.set(3, new MicroOperation.Read(key, LongList.of(contents.generateList(key + 1))));
+    assertThatIllegalStateException()
+        .isThrownBy(this::verifyReads)
+        .withMessageContaining("key " + key);
   }
 
   private void verifyReads() {

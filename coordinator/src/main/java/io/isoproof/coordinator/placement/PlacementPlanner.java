@@ -11,6 +11,7 @@ import io.isoproof.run.placement.Placement.Location;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.shape.Shape;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -95,7 +96,12 @@ public final class PlacementPlanner {
   private static int getBytesPerTransaction(TestConfiguration configuration) {
     WorkloadOptions workload = configuration.workload().options();
     // The constants hold for 1 to 4 micro-operations. Each further one takes 2 bytes.
-    int extraBytes = Math.max(0, workload.minOperationCount() + workload.maxOperationCount() - 5);
+    double operationCount =
+        workload.shapes().stream()
+            .mapToDouble(Shape::estimateOperationCount)
+            .average()
+            .orElseThrow();
+    int extraBytes = (int) Math.max(0, Math.round(2 * operationCount) - 5);
     return extraBytes
         + (configuration.database().countClusters() > 1
             ? MULTI_CLUSTER_BYTES_PER_TRANSACTION

@@ -2,6 +2,7 @@ package io.isoproof.coordinator.supervisor;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.run.log.ControlRecord;
@@ -72,12 +73,15 @@ public sealed interface CheckerMessage {
   }
 
   /**
-   * Requests the digests of all clusters' keys that had retired at {@code retiredTotal}.
+   * Requests the digests of all clusters' keys that had retired at {@code retiredCounts}.
    *
-   * @param invocationTotal the total up to which the other keys have been live
+   * @param lastCounts the counts up to which the other keys have been live
    */
   record ListDigests(
-      long requestId, Map<Integer, Long> batchCounts, long retiredTotal, long invocationTotal)
+      long requestId,
+      Map<Integer, Long> batchCounts,
+      InvocationCounts retiredCounts,
+      InvocationCounts lastCounts)
       implements Query {}
 
   /**

@@ -8,7 +8,7 @@ import io.isoproof.coordinator.supervisor.CheckerMessage.ListDigests;
 import io.isoproof.coordinator.supervisor.CheckerMessage.ListIncompleteKeys;
 import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.run.config.TestConfiguration;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -73,8 +73,8 @@ public final class CheckerQueries {
     return IntStream.range(0, clusterCount)
         .mapToObj(
             cluster ->
-                new KeySpace(workload.options(), workload.workerCount(), cluster, clusterCount))
+                new KeyLayout(workload.options(), workload.workerCount(), cluster, clusterCount))
         .flatMapToLong(
-            keySpace -> keySpace.streamLiveKeys(request.retiredTotal(), request.invocationTotal()));
+            layout -> layout.streamLiveKeys(request.retiredCounts(), request.lastCounts()));
   }
 }

@@ -4,6 +4,7 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.WorkerStreams;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -207,19 +207,19 @@ public final class RecorderSupervisor {
   }
 
   /**
-   * Returns a supplier of the run's invocation total, once a majority has answered after this call.
-   * Until then, its calls repeat the request.
+   * Returns a supplier of the run's invocation counts, once a majority has answered after this
+   * call. Until then, its calls repeat the request.
    */
-  public Supplier<OptionalLong> requestInvocationTotal() {
+  public Supplier<Optional<InvocationCounts>> requestInvocationCounts() {
     Throttle throttle = context.createThrottle(POLL_PERIOD);
-    CompletableFuture<OptionalLong> total = new CompletableFuture<>();
-    Supplier<OptionalLong> poller =
+    CompletableFuture<Optional<InvocationCounts>> counts = new CompletableFuture<>();
+    Supplier<Optional<InvocationCounts>> poller =
         () -> {
-          if (!total.isDone() && throttle.tryAcquire()) {
+          if (!counts.isDone() && throttle.tryAcquire()) {
             requestWorkerStreams(
-                streams -> total.complete(OptionalLong.of(streams.invocationTotal())));
+                streams -> counts.complete(Optional.of(streams.invocationCounts())));
           }
-          return total.getNow(OptionalLong.empty());
+          return counts.getNow(Optional.empty());
         };
     var _ = poller.get();
     return poller;

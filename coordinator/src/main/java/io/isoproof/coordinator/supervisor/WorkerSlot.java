@@ -12,7 +12,7 @@ import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -397,7 +397,7 @@ public final class WorkerSlot {
             context.getConfiguration().duration().toMillis(),
             context.getConfiguration().durability()
                     && firstWorkerIndex == clusterShare.firstWorkerIndex()
-                ? KeySpace.computeMarkerKey(getClusterIndex(), context.run().runId())
+                ? KeyLayout.computeMarkerKey(getClusterIndex(), context.run().runId())
                 : null));
   }
 

@@ -8,6 +8,7 @@ import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys.Page;
 import io.isoproof.coordinator.supervisor.NodeSupervisor;
 import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.coordinator.supervisor.WorkerSlot;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ClusterSwept;
@@ -16,7 +17,7 @@ import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.NodeState;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.WorkerRequest;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,7 +100,7 @@ public final class ClusterSweep {
   private final KeyListing listing;
   private State state = State.HEAL;
   private long stateStartMillis;
-  private Supplier<OptionalLong> recordedTotal = OptionalLong::empty;
+  private Supplier<Optional<InvocationCounts>> recordedCounts = Optional::empty;
   private OptionalLong readStartMillis = OptionalLong.empty();
 
   /** Set until the first reread, whose appends have been missing since the end of READ. */
@@ -148,7 +149,7 @@ public final class ClusterSweep {
     var database = context.getConfiguration().database();
     name = database.namesClusters() ? database.formatClusterName(clusterIndex) : "the database";
     marker =
-        new KeySelection.Marker(KeySpace.computeMarkerKey(clusterIndex, context.run().runId()));
+        new KeySelection.Marker(KeyLayout.computeMarkerKey(clusterIndex, context.run().runId()));
     abortMillis = 2L * configuration.workload().options().timeoutMillis();
     // If dirty reads are permitted, the server must also have ended every abandoned transaction.
     boolean forbidsDirtyReads =
@@ -270,7 +271,7 @@ public final class ClusterSweep {
                       "got no key count from the recorders")
                   .filter(
                       _ ->
-                          recordedTotal.get().isEmpty()
+                          recordedCounts.get().isEmpty()
                               || !plan.hasChosenOlderKeys()
                               || !isLogDurable.getAsBoolean());
           case LIST -> findTimeout(timeouts.check(), "got no keys to reread from a checker");
@@ -352,7 +353,7 @@ public final class ClusterSweep {
 
   private void startSettling() {
     enterState(State.SETTLE);
-    recordedTotal = supervisors.recorders().requestInvocationTotal();
+    recordedCounts = supervisors.recorders().requestInvocationCounts();
   }
 
   private void pollSettling() {
@@ -360,7 +361,7 @@ public final class ClusterSweep {
       enterState(State.SETTLE); // Another process's probe may still commit, and must settle too.
       return;
     }
-    OptionalLong recorded = recordedTotal.get();
+    Optional<InvocationCounts> recorded = recordedCounts.get();
     // LIST needs the checker anyway, and lists instead of digests would delay it further.
     Duration delay = plan.hasDigests() ? settleTime : settleTime.plus(timeouts.check());
     if (recorded.isEmpty()
@@ -371,15 +372,20 @@ public final class ClusterSweep {
     }
     // A commit that was recorded after the last listing would look like a lost write.
     supervisors.recorders().closeWorkerStreams(tasks.listUnstoppedStreamIds());
-    // This bounds every worker's total, and with it the keys that the run can have used.
-    long total = Math.max(recorded.getAsLong(), supervisors.workers().getInvocationTotal());
+    // This bounds every worker's counts, and with them the keys that the run can have used.
+    InvocationCounts counts =
+        recorded
+            .get()
+            .mergeCounts(
+                InvocationCounts.divideSum(
+                    supervisors.workers().getInvocationTotal(), recorded.get().countByKeySpace()));
     List<KeySelection> keys = new ArrayList<>(List.of(marker));
     int shareCount = reads.getParallelism();
     IntStream.range(0, shareCount)
-        .forEach(index -> keys.add(plan.selectRecentKeys(total, index, shareCount)));
+        .forEach(index -> keys.add(plan.selectRecentKeys(counts, index, shareCount)));
     reads.replaceReads(keys, plan.listOlderRanges(), (_, _, _, _) -> true);
     nodes.forEach(node -> node.readKeyCount = 0);
-    keyCount = plan.keySpace.countKeys(total);
+    keyCount = plan.keyLayout.countKeys(counts);
     enterState(State.READ);
     readStartMillis = OptionalLong.of(stateStartMillis);
   }

@@ -1,7 +1,7 @@
 package io.isoproof.coordinator.sweep;
 
 import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys.Page;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -75,7 +75,7 @@ final class KeyListing {
   private void requestFirstPage() {
     listingCount++;
     hasNewPage = false;
-    request = plan.requestPage(clusterIndex, KeySpace.computeFirstKey(clusterIndex));
+    request = plan.requestPage(clusterIndex, KeyLayout.computeFirstKey(clusterIndex));
   }
 
   boolean hasAnswer() {

@@ -126,7 +126,7 @@ final class PendingReads {
       if (read.keys() instanceof KeySelection.Older older) {
         // One task reads a range on all nodes, so its digest is sent only once.
         older.ranges().stream()
-            .collect(groupingBy(range -> range % readsByTask.size()))
+            .collect(groupingBy(range -> plan.getRangeIndex(range) % readsByTask.size()))
             .forEach(
                 (taskIndex, ranges) ->
                     readsByTask
@@ -152,7 +152,7 @@ final class PendingReads {
             .orElseThrow();
     int parallelism = getParallelism();
     sharedRanges.stream()
-        .collect(groupingBy(range -> range / parallelism % rangeNodes.size()))
+        .collect(groupingBy(range -> plan.getRangeIndex(range) / parallelism % rangeNodes.size()))
         .forEach((index, ranges) -> addRanges(rangeNodes.get(index), ranges));
     sharedRanges.clear();
   }

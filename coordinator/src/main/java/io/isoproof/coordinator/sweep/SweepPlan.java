@@ -10,22 +10,21 @@ import io.isoproof.coordinator.supervisor.CheckerMessage.ListIncompleteKeys;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
 import io.isoproof.coordinator.supervisor.RecorderSupervisor;
 import io.isoproof.coordinator.supervisor.Supervisors;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.workload.KeySelection;
-import io.isoproof.workload.generator.KeySpace;
-import io.isoproof.workload.generator.RangeKeys;
+import io.isoproof.workload.generator.KeyLayout;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,31 +36,37 @@ public final class SweepPlan {
   /** Clusters share the count of recent keys, but each gets at least this fraction of it. */
   private static final int MAX_RECENT_KEY_DIVISOR = 10;
 
-  final KeySpace keySpace;
+  final KeyLayout keyLayout;
   private final RunContext context;
   private final CheckerSupervisor checker;
   private final RecorderSupervisor recorders;
   private final Map<String, Throttle> throttleByFormat = new HashMap<>();
   private Map<Integer, Long> firstKeyByCluster = new TreeMap<>();
   private CompletableFuture<Optional<CheckerMessage>> nextListing = new CompletableFuture<>();
-  private @Nullable Supplier<OptionalLong> recordedTotal;
+  private @Nullable Supplier<Optional<InvocationCounts>> recordedCounts;
   private @Nullable CompletableFuture<Optional<CheckerMessage>> digests;
 
-  /** A key is older if it had retired at this invocation total. */
-  private long retiredTotal;
+  /** A key is older if it had retired at these counts. */
+  private InvocationCounts retiredCounts = InvocationCounts.ZERO;
+
+  /**
+   * The ranges of the older keys, in the order of their writes, each with its index in that order.
+   */
+  private final Map<Integer, Integer> indexByOlderRange = new LinkedHashMap<>();
 
   public SweepPlan(RunContext context, Supervisors supervisors) {
     this.context = context;
     checker = supervisors.checker();
     recorders = supervisors.recorders();
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
-    keySpace = new KeySpace(workload.options(), workload.workerCount(), 0, context.countClusters());
+    keyLayout =
+        new KeyLayout(workload.options(), workload.workerCount(), 0, context.countClusters());
   }
 
   /** Starts to choose the older keys and to get their digests, unless that has begun. */
   void requestDigests() {
-    if (recordedTotal == null) {
-      recordedTotal = recorders.requestInvocationTotal();
+    if (recordedCounts == null) {
+      recordedCounts = recorders.requestInvocationCounts();
     }
   }
 
@@ -74,19 +79,21 @@ public final class SweepPlan {
     return digests != null && digests.isDone();
   }
 
-  private void chooseOlderKeys(long invocationTotal) {
-    double recentPeriod =
-        (double) context.host().getRecentKeyCount()
-            * keySpace.getRotationPeriod()
-            / keySpace.getSlotCount()
-            / Math.min(context.countClusters(), MAX_RECENT_KEY_DIVISOR);
-    retiredTotal = Math.max(0, invocationTotal - (long) recentPeriod);
+  private void chooseOlderKeys(InvocationCounts counts) {
+    retiredCounts =
+        keyLayout.rewindCounts(
+            counts,
+            (double) context.host().getRecentKeyCount()
+                / Math.min(context.countClusters(), MAX_RECENT_KEY_DIVISOR));
+    keyLayout
+        .listRetiredRanges(retiredCounts)
+        .forEach(range -> indexByOlderRange.put(range, indexByOlderRange.size()));
     digests =
-        retiredTotal == 0
+        indexByOlderRange.isEmpty()
             ? CompletableFuture.completedFuture(Optional.empty())
             : checker.startQuery(
                 (requestId, batchCounts) ->
-                    new ListDigests(requestId, batchCounts, retiredTotal, invocationTotal));
+                    new ListDigests(requestId, batchCounts, retiredCounts, counts));
     var _ = digests.thenAccept(answer -> answer.ifPresent(this::printDigestCounts));
   }
 
@@ -105,18 +112,24 @@ public final class SweepPlan {
     }
   }
 
-  KeySelection selectRecentKeys(long invocationTotal, int shareIndex, int shareCount) {
-    return new KeySelection.Recent(retiredTotal, invocationTotal, shareIndex, shareCount);
+  KeySelection selectRecentKeys(InvocationCounts lastCounts, int shareIndex, int shareCount) {
+    return new KeySelection.Recent(retiredCounts, lastCounts, shareIndex, shareCount);
   }
 
   List<Integer> listOlderRanges() {
-    int count = retiredTotal == 0 ? 0 : new RangeKeys(keySpace, retiredTotal).countRanges();
-    return IntStream.range(0, count).boxed().toList();
+    return List.copyOf(indexByOlderRange.keySet());
+  }
+
+  /** Returns the index of {@code range} in {@link #listOlderRanges}. */
+  int getRangeIndex(int range) {
+    return requireNonNull(indexByOlderRange.get(range));
   }
 
   long countOlderKeys(Set<Integer> ranges) {
-    RangeKeys keys = new RangeKeys(keySpace, retiredTotal);
-    return ranges.stream().mapToLong(range -> keys.listKeys(range).size()).sum();
+
+    return ranges.stream()
+        .mapToLong(range -> keyLayout.listRetiredKeys(range, retiredCounts).size())
+        .sum();
   }
 
   /** Returns whether every node must answer for the older keys, and not only one. */
@@ -125,7 +138,7 @@ public final class SweepPlan {
   }
 
   KeySelection selectOlderKeys(List<Integer> ranges) {
-    return new KeySelection.Older(retiredTotal, ranges);
+    return new KeySelection.Older(retiredCounts, ranges);
   }
 
   /** Returns null if {@code ranges} is empty, or if no checker has answered with digests. */
@@ -151,8 +164,8 @@ public final class SweepPlan {
 
   /** Sends the next query, once the checker has answered the previous one. */
   public void sendRequests() {
-    if (recordedTotal != null && digests == null) {
-      recordedTotal.get().ifPresent(this::chooseOlderKeys);
+    if (recordedCounts != null && digests == null) {
+      recordedCounts.get().ifPresent(this::chooseOlderKeys);
     }
     if (!firstKeyByCluster.isEmpty() && !checker.hasQuery()) {
       Map<Integer, Long> firstKeys = firstKeyByCluster;

@@ -34,7 +34,7 @@ class ClusterSizeScenarioTest extends SweepScenario {
   @Test
   void silentNodeFailsConvergenceIfItsOnlyPeerHasReturned() {
     startCluster(2);
-    run.database.failsRead = (nodeIndex, key) -> nodeIndex == 1 && key == 0;
+    run.database.failsRead = (nodeIndex, key) -> nodeIndex == 1 && key == SimulatedRun.getKey(0);
     run.scheduleInPhase(
         RunPhase.HEALING, 0, () -> failNodeMachine("n1", FailureKind.CRASH, 10_000));
 

@@ -9,7 +9,9 @@ import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.shape.FixedShape;
+import io.isoproof.workload.shape.KeyDistribution;
+import io.isoproof.workload.shape.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,12 @@ record RandomTest(
   private static final List<DatabaseDefect> REPLICA_DEFECTS =
       List.of(DatabaseDefect.STALLED_REPLICA, DatabaseDefect.DIVERGED_REPLICA);
 
+  /** The second has two groups of workers, and buckets of two keys. */
+  private static final List<Shape> ROTATING_SHAPES =
+      List.of(
+          SimulatedRun.SHAPE,
+          new FixedShape("buckets", 1, 2, 0.7, 4, KeyDistribution.UNIFORM, 0, 4, 4, 2));
+
   SimulatedRun startRun(long seed) {
     int durationSeconds = simulator.drawInteger(16, 24) + (variation.isLong() ? 180 : 0);
     List<DatabaseDefect> defects = drawDefects();
@@ -41,7 +49,13 @@ record RandomTest(
             clusterCount,
             drawOptions(seed),
             variation.nodeCount());
-    SimulatedRun run = new SimulatedRun(fleet, configuration, defects);
+    SimulatedRun run =
+        new SimulatedRun(
+            fleet,
+            seed % 3 == 0
+                ? SimulatedRun.replaceShapes(configuration, ROTATING_SHAPES)
+                : configuration,
+            defects);
     boolean pinsReads = simulator.drawBoolean(0.75);
     run.hasCrashPatterns = simulator.drawBoolean(0.7);
     run.transactionWeight = simulator.drawBoolean(0.5) ? 1 : SimulatedWorker.TRANSACTIONS_PER_TICK;
@@ -135,17 +149,19 @@ record RandomTest(
     return variation.nodeCount() > 1;
   }
 
-  /** Makes adjacent keys fail on the last node, or on all. */
+  /** Makes some of the first keys fail on the last node, or on all. */
   private void drawUnreadableKeys(SimulatedDatabase database) {
-    long firstKey =
-        KeySpace.computeFirstKey(database.clusterIndex) + simulator.variationRandom.nextInt(8);
-    long endKey = firstKey + simulator.variationRandom.nextInt(1, 10);
+    long firstIndex = simulator.variationRandom.nextInt(8);
+    long endIndex = firstIndex + simulator.variationRandom.nextInt(1, 10);
     int firstNodeIndex = simulator.variationRandom.nextBoolean() ? 0 : database.defectiveNodeIndex;
     database.failsRead =
-        (nodeIndex, key) -> nodeIndex >= firstNodeIndex && key >= firstKey && key < endKey;
+        (nodeIndex, key) ->
+            nodeIndex >= firstNodeIndex
+                && SimulatedRun.findKeyIndex(key) >= firstIndex
+                && SimulatedRun.findKeyIndex(key) < endIndex;
     simulator.addTrace(
-        "keys %d to %d are unreadable from node index %d on"
-            .formatted(firstKey, endKey - 1, firstNodeIndex));
+        "key indexes %d to %d are unreadable from node index %d on"
+            .formatted(firstIndex, endIndex - 1, firstNodeIndex));
   }
 
   private int drawUpTo(int usualMaxMillis, int rareMaxMillis) {

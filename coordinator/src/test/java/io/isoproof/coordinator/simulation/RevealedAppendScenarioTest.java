@@ -39,8 +39,12 @@ class RevealedAppendScenarioTest extends SweepScenario {
     return fleet.listProcesses(SimulatedWorker.class).getFirst();
   }
 
+  private MicroOperation generateAppendTo(int keyIndex) {
+    return getWorker().generateAppendTo(SimulatedRun.getKey(keyIndex));
+  }
+
   private void executeAppend(Outcome recordedOutcome) {
-    List<MicroOperation> operations = List.of(getWorker().generateAppendTo(0));
+    List<MicroOperation> operations = List.of(generateAppendTo(0));
     run.database.executeTransaction(getWorker(), operations, /* isWorkload= */ true);
     recordOperations(recordedOutcome, operations);
   }
@@ -68,10 +72,12 @@ class RevealedAppendScenarioTest extends SweepScenario {
         29_000,
         () -> {
           executeAppend(Outcome.INDETERMINATE);
-          recordOperations(Outcome.OK, List.of(getWorker().generateAppendTo(0)));
+          recordOperations(Outcome.OK, List.of(generateAppendTo(0)));
         });
 
-    assertThat(awaitOutcome(Kind.INVALID).lostKey()).as(simulator::formatTrace).isEqualTo(0);
+    assertThat(awaitOutcome(Kind.INVALID).lostKey())
+        .as(simulator::formatTrace)
+        .isEqualTo(SimulatedRun.getKey(0));
   }
 
   /** The sweep bounds its own appends by its attempts, but the proof compares the elements. */
@@ -95,7 +101,7 @@ class RevealedAppendScenarioTest extends SweepScenario {
         29_000,
         () -> {
           executeAppend(Outcome.INDETERMINATE);
-          recordOperations(Outcome.OK, List.of(getWorker().generateAppendTo(0)));
+          recordOperations(Outcome.OK, List.of(generateAppendTo(0)));
         });
 
     awaitOutcome(Kind.INVALID);
@@ -107,9 +113,7 @@ class RevealedAppendScenarioTest extends SweepScenario {
   void nodeWithAShorterListDoesNotPassAfterAConfirmedLoss() {
     startRunWithRevealedAppend(1_500);
     run.scheduleInPhase(
-        RunPhase.RUNNING,
-        20_000,
-        () -> recordOperations(Outcome.OK, List.of(getWorker().generateAppendTo(1))));
+        RunPhase.RUNNING, 20_000, () -> recordOperations(Outcome.OK, List.of(generateAppendTo(1))));
 
     assertStatuses(awaitOutcome(Kind.INVALID), Status.PASSED, Status.PASSED, Status.NOT_CHECKED);
   }
@@ -130,7 +134,7 @@ class RevealedAppendScenarioTest extends SweepScenario {
           executeAppend(Outcome.OK);
           for (int key = 0; key < 3; key++) {
             List<MicroOperation> operations =
-                List.of(getWorker().generateAppendTo(key), getWorker().generateAppendTo(key + 1));
+                List.of(generateAppendTo(key), generateAppendTo(key + 1));
             recordOperations(Outcome.INDETERMINATE, operations);
             lateCommits.add(key < 2 ? operations : operations.subList(0, 1));
           }
@@ -146,6 +150,6 @@ class RevealedAppendScenarioTest extends SweepScenario {
           return false;
         };
 
-    assertThat(awaitOutcome(Kind.INVALID).lostKey()).isEqualTo(3);
+    assertThat(awaitOutcome(Kind.INVALID).lostKey()).isEqualTo(SimulatedRun.getKey(3));
   }
 }

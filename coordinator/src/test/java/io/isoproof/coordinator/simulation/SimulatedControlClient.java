@@ -190,8 +190,7 @@ final class SimulatedControlClient implements ControlClient {
   public CompletableFuture<WorkerStreams> getWorkerStreams(Duration timeout) {
     return recorders.hasMajority(coordinator)
         ? simulator.completeLater(
-            5,
-            new WorkerStreams(recorders.getWorkerStreamLengths(), run.history.transactions.size()))
+            5, new WorkerStreams(recorders.getWorkerStreamLengths(), run.history.invocationCounts))
         : CompletableFuture.failedFuture(new IOException("no majority answers"));
   }
 

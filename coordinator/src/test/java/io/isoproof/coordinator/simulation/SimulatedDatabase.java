@@ -8,7 +8,7 @@ import io.isoproof.coordinator.simulation.SimulatedReplica.Entry;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.run.log.RunPhase;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -187,7 +187,7 @@ final class SimulatedDatabase {
   }
 
   boolean hasMarker() {
-    return log.stream().anyMatch(entry -> KeySpace.isMarkerKey(entry.key()));
+    return log.stream().anyMatch(entry -> KeyLayout.isMarkerKey(entry.key()));
   }
 
   private boolean isStalled() {
@@ -365,7 +365,7 @@ final class SimulatedDatabase {
     simulator.addTrace("the data of cluster %d is replaced".formatted(clusterIndex + 1));
     dataReplaced = true;
     boolean isEmpty = simulator.drawBoolean(0.5);
-    log.removeIf(entry -> isEmpty || KeySpace.isMarkerKey(entry.key()));
+    log.removeIf(entry -> isEmpty || KeyLayout.isMarkerKey(entry.key()));
     log.replaceAll(entry -> new Entry(entry.key(), entry.value() + (1 << 30), 0, false));
     hiddenValuesByKey.clear();
     replicas.forEach(replica -> replica.truncateLog(log.size()));
@@ -501,7 +501,7 @@ final class SimulatedDatabase {
       switch (result) {
         case MicroOperation.Append(long key, long value) when isWorkload ->
             reads.addAcknowledgedAppend(key, value);
-        case MicroOperation.Append append when !KeySpace.isMarkerKey(append.key()) -> {
+        case MicroOperation.Append append when !KeyLayout.isMarkerKey(append.key()) -> {
           Invariants.require(
               !hasRead || run.observer.clustersWithLoggedConfirmation.contains(clusterIndex),
               "a confirmation changes the data before a successor can know of it");
@@ -640,7 +640,7 @@ final class SimulatedDatabase {
   private List<Long> readOwnList(int nodeIndex, long key) {
     long maxCommitMillis = Long.MAX_VALUE;
     if (nodeIndex == defectiveNodeIndex) {
-      if (key < emptiedKeyCount) {
+      if (SimulatedRun.findKeyIndex(key) < emptiedKeyCount) {
         return List.of();
       }
       maxCommitMillis = isStalled() ? defectMillis - 1 : simulator.getNowMillis() - lagMillis;
@@ -670,7 +670,7 @@ final class SimulatedDatabase {
 
   private MicroOperation createRead(long key, List<Long> values) {
     Invariants.require(
-        !dataReplaced || KeySpace.isMarkerKey(key), "the harness sweeps another run's data");
+        !dataReplaced || KeyLayout.isMarkerKey(key), "the harness sweeps another run's data");
     abortedValueRead |=
         abortedEntries.stream()
             .anyMatch(entry -> entry.key() == key && values.contains(entry.value()));

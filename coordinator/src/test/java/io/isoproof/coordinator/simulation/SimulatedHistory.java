@@ -16,7 +16,9 @@ import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.DigestRecord;
+import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.log.ControlRecord.CountsRecorded;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** What the workers of a run have recorded, and the real checker's view of it. */
 final class SimulatedHistory {
@@ -73,6 +76,7 @@ final class SimulatedHistory {
 
   final List<CountsRecorded> activities = new ArrayList<>();
   final List<RecordedTransaction> transactions = new ArrayList<>();
+  InvocationCounts invocationCounts = InvocationCounts.ZERO;
 
   /** The clusters whose incomplete keys each query has requested. */
   final Map<Long, Set<Integer>> clustersByQueryId = new TreeMap<>();
@@ -117,6 +121,10 @@ final class SimulatedHistory {
   void addTransaction(
       SimulatedWorker worker, SweepKind sweepKind, SimulatedDatabase.Reply reply, long process) {
     runScheduledActions(sweepKind);
+    countInvocation(
+        sweepKind == SweepKind.NONE
+            ? KeyRanges.findKeySpace(reply.operations().getFirst().key())
+            : KeyRanges.NO_KEY_SPACE);
     int rank = transactions.size();
     transactions.add(
         new RecordedTransaction(
@@ -134,6 +142,14 @@ final class SimulatedHistory {
             run.getNodeName(worker.database, reply.nodeIndex()),
             null,
             null));
+  }
+
+  private void countInvocation(int keySpaceIndex) {
+    List<Long> counts =
+        IntStream.rangeClosed(0, keySpaceIndex)
+            .mapToObj(index -> index == keySpaceIndex ? 1L : 0L)
+            .toList();
+    invocationCounts = invocationCounts.addCounts(InvocationCounts.divideSum(1, counts));
   }
 
   int countDigests() {

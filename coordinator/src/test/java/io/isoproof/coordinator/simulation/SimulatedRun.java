@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.config.LocalSettings;
@@ -15,8 +16,10 @@ import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.state.RunManifest;
-import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.shape.FixedShape;
+import io.isoproof.workload.shape.KeyDistribution;
+import io.isoproof.workload.shape.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,6 +41,9 @@ import java.util.stream.Stream;
  * each record of a heal, and when results are written.
  */
 final class SimulatedRun {
+  static final FixedShape SHAPE =
+      FixedShape.createCustom(1, 2, 0.7, 4, KeyDistribution.UNIFORM, 0, 4);
+
   /** Exceeds the sum of the timeouts that one run can reach. */
   private static final long TIME_LIMIT_MILLIS = 15 * 60_000;
 
@@ -268,7 +274,7 @@ final class SimulatedRun {
             8 * clusterCount,
             workerProcessCount,
             100,
-            new WorkloadOptions(1, 2, 0.7, 4, KeyDistribution.UNIFORM, 0, 4, 0, 2_000)),
+            new WorkloadOptions(List.of(SHAPE), 0, 2_000)),
         new TestConfiguration.RecordingSection(3, Long.MAX_VALUE, 0),
         faults,
         new TestConfiguration.Timeouts(
@@ -491,5 +497,46 @@ final class SimulatedRun {
 
   List<Long> listEffectiveFaultIds() {
     return streamHosts().flatMap(host -> host.listEffectiveFaultIds().stream()).toList();
+  }
+
+  /** Returns the first cluster's key with {@code index}; see {@link #findKeyIndex}. */
+  static long getKey(int index) {
+    return KeyRanges.getFirstKeyOfKeySpace(0)
+        + index % SHAPE.liveKeyCount() * KeyRanges.KEYS_PER_LANE
+        + index / SHAPE.liveKeyCount();
+  }
+
+  /**
+   * Numbers the keys of {@link #SHAPE}, which has a lane for each slot, in the order of creation.
+   */
+  static long findKeyIndex(long key) {
+    long offset = key % KeyRanges.KEYS_PER_CLUSTER - KeyRanges.getFirstKeyOfKeySpace(0);
+    return KeyRanges.findKeySpace(key) == 0
+        ? offset % KeyRanges.KEYS_PER_LANE * SHAPE.liveKeyCount() + offset / KeyRanges.KEYS_PER_LANE
+        : Long.MAX_VALUE;
+  }
+
+  static TestConfiguration replaceShapes(TestConfiguration base, List<Shape> shapes) {
+    TestConfiguration.WorkloadSection workload = base.workload();
+    return new TestConfiguration(
+        base.name(),
+        base.duration(),
+        base.seed(),
+        base.consistencyModels(),
+        base.durability(),
+        base.sweepAllNodes(),
+        base.failFast(),
+        base.database(),
+        new TestConfiguration.WorkloadSection(
+            workload.workerCount(),
+            workload.processCount(),
+            workload.rate(),
+            new WorkloadOptions(
+                shapes, workload.options().lookahead(), workload.options().timeoutMillis())),
+        base.recording(),
+        base.faults(),
+        base.timeouts(),
+        base.health(),
+        base.maxLostCount());
   }
 }

@@ -11,7 +11,6 @@ import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerRequest;
-import io.isoproof.workload.generator.RangeKeys;
 import io.isoproof.workload.generator.SweepShare;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -138,18 +137,23 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
       case KeySelection.Recent recent -> {
         var share =
             new SweepShare(
-                worker.keySpace,
-                recent.retiredTotal(),
-                recent.invocationTotal(),
+                worker.keyLayout,
+                recent.retiredCounts(),
+                recent.lastCounts(),
                 recent.shareIndex(),
                 recent.shareCount(),
                 CHUNK_KEY_COUNT);
         yield share.streamChunks().flatMap(List::stream).toList();
       }
       case KeySelection.Older older -> {
-        RangeKeys keys = new RangeKeys(worker.keySpace, older.retiredTotal());
         yield older.ranges().stream()
-            .flatMap(range -> keys.listKeys(range).longStream().boxed())
+            .flatMap(
+                range ->
+                    worker
+                        .keyLayout
+                        .listRetiredKeys(range, older.retiredCounts())
+                        .longStream()
+                        .boxed())
             .toList();
       }
     };

@@ -14,8 +14,10 @@ import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
+import io.isoproof.workload.generator.Rotation;
 import io.isoproof.workload.generator.TransactionGenerator;
+import io.isoproof.workload.shape.TransactionMix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -35,7 +37,7 @@ final class SimulatedWorker extends SimulatedProcess {
 
   final int streamId;
   final SimulatedDatabase database;
-  final KeySpace keySpace;
+  final KeyLayout keyLayout;
   final SimulatedRun run;
 
   /** The appends that the current task has attempted. */
@@ -48,6 +50,8 @@ final class SimulatedWorker extends SimulatedProcess {
   boolean throttled;
 
   private final TransactionGenerator generator;
+  private final Rotation rotation;
+  private final int workerIndex;
   private final SplittableRandom random;
   private final Consumer<Object> output;
   private final List<CountsRecorded> unrecordedActivities = new ArrayList<>();
@@ -86,13 +90,15 @@ final class SimulatedWorker extends SimulatedProcess {
     database = run.databases.get(clusterIndex);
     driverLoadMillis = database.driverLoadMillis;
     WorkerParameters parameters = request.parameters();
-    keySpace =
-        new KeySpace(
+    keyLayout =
+        new KeyLayout(
             parameters.workload(),
             parameters.totalWorkerCount(),
             clusterIndex,
             run.databases.size());
-    generator = new TransactionGenerator(parameters.workload(), keySpace, streamId);
+    generator = new TransactionGenerator(keyLayout, streamId);
+    rotation = new Rotation(parameters.workload(), parameters.seed());
+    workerIndex = parameters.firstWorkerIndex() - parameters.clusterShare().firstWorkerIndex();
     random = new SplittableRandom(simulator.drawInteger(0, 1 << 30));
   }
 
@@ -227,11 +233,13 @@ final class SimulatedWorker extends SimulatedProcess {
             == Outcome.OK) {
       markerKey = null;
     }
+    long originMillis = ((WorkerRequest.Start) task).originClockMillis();
+    TransactionMix mix = rotation.findTurn(machine.getClockMillis() - originMillis).mix();
     List<MicroOperation> operations = new ArrayList<>();
     generator
-        .generateOperations(random, run.history.transactions.size())
+        .generateOperations(random, mix, workerIndex, run.history.invocationCounts)
         .forEach(operation -> operations.add(convertOperation(operation)));
-    operations.add(generateAppend());
+    operations.add(mix.keySpaceIndex() == 0 ? generateAppend() : generateAppendIn(mix));
     SimulatedDatabase.Reply reply = database.executeTransaction(this, operations, true);
     recordTransaction(reply, SweepKind.NONE);
     countTransaction(operations, reply);
@@ -251,7 +259,9 @@ final class SimulatedWorker extends SimulatedProcess {
             new Node(reply.nodeIndex(), run.getNodeName(database, reply.nodeIndex()), "", 0));
     for (int count = 0; count < run.transactionWeight; count++) {
       activityTracker.addTransaction(
-          transaction, 0, ActivityTracker.Result.fromOutcome(reply.outcome(), false));
+          transaction,
+          keyLayout.findShapeIndex(operations.getFirst().key()),
+          ActivityTracker.Result.fromOutcome(reply.outcome(), false));
     }
   }
 
@@ -272,7 +282,15 @@ final class SimulatedWorker extends SimulatedProcess {
   }
 
   MicroOperation generateAppend() {
-    return convertOperation(generator.generateAppend(random, run.history.transactions.size()));
+    return convertOperation(generator.generateAppend(random, run.history.invocationCounts));
+  }
+
+  private MicroOperation generateAppendIn(TransactionMix mix) {
+    var appendMix = new TransactionMix(mix.keySpaceIndex(), 1, 1, 0, mix.liveKeyCount());
+    return convertOperation(
+        generator
+            .generateOperations(random, appendMix, workerIndex, run.history.invocationCounts)
+            .getFirst());
   }
 
   MicroOperation generateAppendTo(long key) {

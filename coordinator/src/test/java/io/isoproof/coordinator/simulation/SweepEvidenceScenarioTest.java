@@ -259,11 +259,12 @@ class SweepEvidenceScenarioTest extends SweepScenario {
         DatabaseDefect.NONE,
         new SimulatedRun.TestOptions(true, sweepAllNodes, false, HealthSection.DEFAULT, null));
     run.recentKeyCount = 2;
-    run.database.emptiedKeyCount = 10;
+    // With one node for each range, n1 and n2 read the ranges of the first two keys.
+    run.database.emptiedKeyCount = sweepAllNodes ? 10 : 2;
 
     assertStatuses(awaitOutcome(expectedKind), Status.PASSED, Status.PASSED, expectedStatus);
-    // Each complete node that reads the only range records a digest instead of its lists.
-    assertThat(run.history.countDigests()).isEqualTo(sweepAllNodes ? 2 : 1);
+    // Each read of the four ranges gives a digest, except for two in which n3 lacks a list.
+    assertThat(run.history.countDigests()).isEqualTo(sweepAllNodes ? 10 : 4);
   }
 
   @Test

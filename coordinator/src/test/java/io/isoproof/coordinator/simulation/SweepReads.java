@@ -1,6 +1,6 @@
 package io.isoproof.coordinator.simulation;
 
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,7 +47,7 @@ final class SweepReads {
   }
 
   void addRead(long timeMillis, int nodeIndex, long key, List<Long> values) {
-    if (!KeySpace.isMarkerKey(key)) {
+    if (!KeyLayout.isMarkerKey(key)) {
       firstReadMillis = firstReadMillis < 0 ? timeMillis : firstReadMillis;
       lastListsByNode.get(nodeIndex).put(key, values);
     } else if (!nodesWithUnreadableKey.isEmpty()) {

@@ -12,7 +12,7 @@ import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome.Kind;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -469,6 +469,6 @@ class SweepScenarioTest extends SweepScenario {
         .isNotEmpty()
         .allMatch(
             operation ->
-                operation instanceof MicroOperation.Read && KeySpace.isMarkerKey(operation.key()));
+                operation instanceof MicroOperation.Read && KeyLayout.isMarkerKey(operation.key()));
   }
 }

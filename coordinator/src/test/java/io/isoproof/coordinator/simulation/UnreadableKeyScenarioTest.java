@@ -8,7 +8,7 @@ import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.ScheduleOptions;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
@@ -65,7 +65,7 @@ class UnreadableKeyScenarioTest {
                 1, 30, 2, ScheduleOptions.NONE, 1, SimulatedRun.TestOptions.DEFAULT, 5),
             DatabaseDefect.NODE_HANGS);
     run.recentKeyCount = 2;
-    run.database.failsRead = (nodeIndex, key) -> nodeIndex == 1 && key == 0;
+    run.database.failsRead = (nodeIndex, key) -> nodeIndex == 1 && key == SimulatedRun.getKey(0);
 
     run.awaitEnd();
 
@@ -83,18 +83,20 @@ class UnreadableKeyScenarioTest {
   })
   void keyThatNoNodeReadsIsReportedAndHidesNoLoss(
       DatabaseDefect defect, int recentKeyCount, Kind expectedKind) {
-    ClusterSwept result = runSweep(defect, recentKeyCount, (_, key) -> key == 0, expectedKind);
+    ClusterSwept result =
+        runSweep(defect, recentKeyCount, (_, key) -> key == SimulatedRun.getKey(0), expectedKind);
 
     assertThat(result.failure()).contains("has no node that answers");
     assertThat(result.nodes())
-        .allSatisfy(node -> assertThat(node.detail()).contains("such as key 0"))
+        .allSatisfy(
+            node -> assertThat(node.detail()).contains("such as key " + SimulatedRun.getKey(0)))
         .allSatisfy(node -> assertThat(node.readKeyCount()).isPositive());
   }
 
   @ParameterizedTest
   @CsvSource({"LOST_WRITE, INVALID", "NONE, UNKNOWN"})
   void unreadableMarkerHidesNoLoss(DatabaseDefect defect, Kind expectedKind) {
-    runSweep(defect, 2, (_, key) -> KeySpace.isMarkerKey(key), expectedKind);
+    runSweep(defect, 2, (_, key) -> KeyLayout.isMarkerKey(key), expectedKind);
   }
 
   @ParameterizedTest
@@ -102,14 +104,20 @@ class UnreadableKeyScenarioTest {
   void pagesThatNoNodeReadsHideNoLossOnALaterPage(DatabaseDefect defect, Kind expectedKind) {
     pageKeyCount = 3;
 
-    assertThat(runSweep(defect, 1_000, (_, key) -> key < 9, expectedKind).failure())
+    assertThat(
+            runSweep(defect, 1_000, (_, key) -> SimulatedRun.findKeyIndex(key) < 9, expectedKind)
+                .failure())
         .contains("has no node that answers");
   }
 
   private void expectLossAfterManyUnreadableKeys() {
     durationSeconds = 240;
     queryMillis = 1_000;
-    runSweep(DatabaseDefect.LOST_WRITE, 1_000, (_, key) -> key < 100, Kind.INVALID);
+    runSweep(
+        DatabaseDefect.LOST_WRITE,
+        1_000,
+        (_, key) -> SimulatedRun.findKeyIndex(key) < 100,
+        Kind.INVALID);
   }
 
   @Test
@@ -129,7 +137,9 @@ class UnreadableKeyScenarioTest {
     runSweep(
         DatabaseDefect.LOST_WRITE,
         1_000,
-        (_, key) -> key == 0 || (hasListedKeys() && failureCount.incrementAndGet() <= 30),
+        (_, key) ->
+            key == SimulatedRun.getKey(0)
+                || (hasListedKeys() && failureCount.incrementAndGet() <= 30),
         Kind.INVALID);
   }
 
@@ -152,21 +162,32 @@ class UnreadableKeyScenarioTest {
   @Test
   void keysOfARangeThatIsReadAgainAreCountedOnce() {
     ClusterSwept result =
-        runSweep(DatabaseDefect.NONE, 2, (index, key) -> index == 2 && key == 0, Kind.UNHEALTHY);
+        runSweep(
+            DatabaseDefect.NONE,
+            2,
+            (index, key) -> index == 2 && key == SimulatedRun.getKey(0),
+            Kind.UNHEALTHY);
 
     assertThat(result.nodes().getLast().readKeyCount()).isBetween(1L, result.keyCount() - 1);
   }
 
   @Test
   void lossIsProvenIfEachNodeFailsAnotherKey() {
-    runSweep(DatabaseDefect.LOST_WRITE, 1_000, (index, key) -> key == (long) index, Kind.INVALID);
+    runSweep(
+        DatabaseDefect.LOST_WRITE,
+        1_000,
+        (index, key) -> key == SimulatedRun.getKey(index),
+        Kind.INVALID);
   }
 
   @Test
   void nodeThatAloneFailsAKeyIsUnhealthy() {
     ClusterSwept result =
         runSweep(
-            DatabaseDefect.NONE, 1_000, (index, key) -> index == 2 && key == 0, Kind.UNHEALTHY);
+            DatabaseDefect.NONE,
+            1_000,
+            (index, key) -> index == 2 && key == SimulatedRun.getKey(0),
+            Kind.UNHEALTHY);
 
     assertThat(result.nodes())
         .extracting(NodeResult::status)

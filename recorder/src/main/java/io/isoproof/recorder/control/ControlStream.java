@@ -1,5 +1,6 @@
 package io.isoproof.recorder.control;
 
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RecordingException.Reason;
 import io.isoproof.recorder.StreamWriter;
@@ -41,7 +42,7 @@ final class ControlStream implements StreamWriter.Listener {
       return CompletableFuture.failedFuture(failure);
     }
     CompletableFuture<Void> recorded = new CompletableFuture<>();
-    pendingBySequence.put(writer.append(payload, 0), recorded);
+    pendingBySequence.put(writer.append(payload, InvocationCounts.ZERO), recorded);
     return recorded;
   }
 
@@ -54,7 +55,7 @@ final class ControlStream implements StreamWriter.Listener {
   }
 
   @Override
-  public void onAcknowledged(long batchCount, long invocationTotal) {
+  public void onAcknowledged(long batchCount, InvocationCounts counts) {
     recordedLength = batchCount;
     while (!pendingBySequence.isEmpty() && pendingBySequence.firstKey() < batchCount) {
       pendingBySequence.pollFirstEntry().getValue().complete(null);

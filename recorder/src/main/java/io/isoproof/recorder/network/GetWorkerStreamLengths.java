@@ -1,5 +1,6 @@
 package io.isoproof.recorder.network;
 
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.transport.Request;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,6 @@ record GetWorkerStreamLengths() implements Request<GetWorkerStreamLengths.Reply>
       List<Long> incarnations,
       boolean active,
       Map<Integer, Long> lengths,
-      long invocationTotal)
+      InvocationCounts invocationCounts)
       implements IncarnationReply {}
 }

@@ -2,6 +2,7 @@ package io.isoproof.recorder.network;
 
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchEncoder;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.ControlClient;
@@ -190,12 +191,12 @@ public final class NetworkControlClient implements ControlClient {
                             .filter(GetWorkerStreamLengths.Reply::active)
                             .count();
                     if (voteCount >= Quorums.getMajoritySize(loop.getLinks().size())) {
-                      long total =
+                      InvocationCounts counts =
                           replies.stream()
-                              .mapToLong(GetWorkerStreamLengths.Reply::invocationTotal)
-                              .reduce(0, Math::max);
+                              .map(GetWorkerStreamLengths.Reply::invocationCounts)
+                              .reduce(InvocationCounts.ZERO, InvocationCounts::mergeCounts);
                       result.complete(
-                          new WorkerStreams(closedStreams.truncateLengths(maxLengths), total));
+                          new WorkerStreams(closedStreams.truncateLengths(maxLengths), counts));
                     }
                   });
     }

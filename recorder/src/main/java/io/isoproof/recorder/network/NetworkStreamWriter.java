@@ -1,6 +1,7 @@
 package io.isoproof.recorder.network;
 
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
@@ -80,10 +81,10 @@ public final class NetworkStreamWriter implements StreamWriter {
   }
 
   @Override
-  public synchronized long append(byte[] batch, int invocationCount) {
+  public synchronized long append(byte[] batch, InvocationCounts invocationCounts) {
     ByteReader.checkBound("batch length", batch.length, Batch.MAX_PAYLOAD_BYTES);
     latencies.recordAppend(System.nanoTime());
-    loop.execute(() -> writer.append(batch, invocationCount));
+    loop.execute(() -> writer.append(batch, invocationCounts));
     return appendedCount++;
   }
 
@@ -155,8 +156,8 @@ public final class NetworkStreamWriter implements StreamWriter {
   /** Calls {@code listener} without holding the lock, so that it may take locks of its own. */
   private final class WriterEvents implements Listener {
     @Override
-    public void onAcknowledged(long batchCount, long invocationTotal) {
-      listener.onAcknowledged(batchCount, invocationTotal);
+    public void onAcknowledged(long batchCount, InvocationCounts invocationCounts) {
+      listener.onAcknowledged(batchCount, invocationCounts);
       recordAcknowledgement(batchCount);
     }
 

@@ -181,7 +181,7 @@ public final class RecorderServer implements AutoCloseable {
                       replica.getVector().listIncarnations(),
                       replica.isActive(),
                       replica.getWorkerStreamLengths(),
-                      replica.getStatus().invocationTotal());
+                      replica.countKnownInvocations());
               case CountMissingBatches(Map<Integer, Long> lengths) ->
                   new CountMissingBatches.Reply(replica.countMissing(StreamCounts.copyOf(lengths)));
               case ListRelays query ->

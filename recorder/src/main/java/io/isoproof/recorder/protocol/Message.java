@@ -1,6 +1,7 @@
 package io.isoproof.recorder.protocol;
 
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.InvocationCounts;
 import java.util.List;
 
 /** A message of the recording protocol. Handling any message twice, or late, is safe. */
@@ -11,7 +12,7 @@ public sealed interface Message {
    * @param firstRetainedSequence the first batch that the writer can still send. All earlier ones
    *     are recorded
    * @param attempt counts the writer's retransmissions to this recorder; echoed
-   * @param invocationCount the number of invocations in the stream's recorded batches
+   * @param invocationCounts the invocations in the stream's recorded batches
    * @param sendStamp the writer's clock; echoed
    */
   record Append(
@@ -21,7 +22,7 @@ public sealed interface Message {
       List<byte[]> batches,
       long firstRetainedSequence,
       int attempt,
-      long invocationCount,
+      InvocationCounts invocationCounts,
       long sendStamp)
       implements Message {
     public Append withAttempt(int newAttempt) {
@@ -32,7 +33,7 @@ public sealed interface Message {
           batches,
           firstRetainedSequence,
           newAttempt,
-          invocationCount,
+          invocationCounts,
           sendStamp);
     }
   }
@@ -41,6 +42,7 @@ public sealed interface Message {
    * Active recorder to writer: the reply to an {@link Append}.
    *
    * @param length the number of the stream's batches on the recorder's disk
+   * @param invocationCounts the recorded invocations of all streams
    * @param workloadEnded whether a coordinator has announced the end of the workload
    */
   record Acknowledgement(
@@ -49,7 +51,7 @@ public sealed interface Message {
       AppendResult result,
       long length,
       int attempt,
-      long invocationTotal,
+      InvocationCounts invocationCounts,
       FlowControl flowControl,
       long sendStamp,
       long arrivalReading,
@@ -110,7 +112,7 @@ public sealed interface Message {
       int firstReplacementMask,
       StreamCounts lengths,
       StreamCounts missingLengths,
-      StreamCounts invocationCounts)
+      StreamInvocations invocations)
       implements Message {
     /** Returns whether {@code known} shows no later incarnation of the sender. */
     public boolean isCurrent(CrashVector known) {

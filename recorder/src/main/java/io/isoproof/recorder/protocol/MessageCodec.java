@@ -110,7 +110,7 @@ public final class MessageCodec {
         .writeList(append.batches(), writer::writeBytes)
         .writeLong(append.firstRetainedSequence())
         .writeInt(append.attempt())
-        .writeLong(append.invocationCount())
+        .writeInvocationCounts(append.invocationCounts())
         .writeLong(append.sendStamp());
   }
 
@@ -122,7 +122,7 @@ public final class MessageCodec {
         reader.readList(reader::readPayload),
         reader.readCount(),
         reader.readInt(),
-        reader.readCount(),
+        reader.readInvocationCounts(),
         reader.readLong());
   }
 
@@ -133,7 +133,7 @@ public final class MessageCodec {
         .writeInt(RESULTS_BY_CODE.indexOf(reply.result()))
         .writeLong(reply.length())
         .writeInt(reply.attempt())
-        .writeLong(reply.invocationTotal())
+        .writeInvocationCounts(reply.invocationCounts())
         .writeInt(reply.flowControl().writerCount())
         .writeLong(reply.flowControl().pauseNanos())
         .writeLong(reply.flowControl().batchIntervalNanos())
@@ -150,7 +150,7 @@ public final class MessageCodec {
         RESULTS_BY_CODE.get(reader.readIndex(RESULTS_BY_CODE.size())),
         reader.readCount(),
         reader.readInt(),
-        reader.readCount(),
+        reader.readInvocationCounts(),
         new FlowControl(reader.readInt(), reader.readCount(), reader.readCount()),
         reader.readLong(),
         reader.readLong(),
@@ -187,7 +187,8 @@ public final class MessageCodec {
         .writeInt(summary.firstReplacementMask())
         .writeCounts(summary.lengths())
         .writeCounts(summary.missingLengths())
-        .writeCounts(summary.invocationCounts());
+        .writeCounts(summary.invocations().sums())
+        .writeCountsList(summary.invocations().byKeySpace());
   }
 
   private static Summary readSummary(WireReader reader) {
@@ -201,7 +202,7 @@ public final class MessageCodec {
         reader.readIndex(Integer.MAX_VALUE),
         reader.readCounts(),
         reader.readCounts(),
-        reader.readCounts());
+        new StreamInvocations(reader.readCounts(), reader.readCountsList()));
   }
 
   private static void writeFetchReply(WireWriter writer, FetchReply reply) {

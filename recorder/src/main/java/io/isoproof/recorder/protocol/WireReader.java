@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.codec.ByteReader;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -92,6 +93,14 @@ public final class WireReader {
     } catch (IllegalArgumentException e) {
       throw new HistoryFormatException(String.valueOf(e.getMessage()));
     }
+  }
+
+  InvocationCounts readInvocationCounts() {
+    return new InvocationCounts(readCount(), readList(this::readCount));
+  }
+
+  public List<StreamCounts> readCountsList() {
+    return readList(this::readCounts);
   }
 
   public StreamCounts readCounts() {

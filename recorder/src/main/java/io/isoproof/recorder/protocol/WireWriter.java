@@ -2,6 +2,7 @@ package io.isoproof.recorder.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isoproof.history.batch.InvocationCounts;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
@@ -49,6 +50,14 @@ public final class WireWriter {
 
   void writePlacement(RecorderPlacement placement) {
     placement.formatAddresses().forEach(address -> writeBytes(address.getBytes(UTF_8)));
+  }
+
+  WireWriter writeInvocationCounts(InvocationCounts counts) {
+    return writeLong(counts.otherCount()).writeList(counts.countByKeySpace(), this::writeLong);
+  }
+
+  public WireWriter writeCountsList(List<StreamCounts> list) {
+    return writeList(list, this::writeCounts);
   }
 
   public WireWriter writeCounts(StreamCounts counts) {

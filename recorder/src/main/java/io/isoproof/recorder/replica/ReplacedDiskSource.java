@@ -63,7 +63,7 @@ public final class ReplacedDiskSource implements StateMachine {
               /* firstReplacementMask= */ 0,
               storage.getLengths(),
               StreamCounts.EMPTY,
-              storage.getState().invocationCounts()));
+              storage.getState().invocations()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.isoproof.recorder.replica;
 
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecorderStatus.State;
 import io.isoproof.recorder.protocol.ClosedStreams;
@@ -9,7 +10,6 @@ import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Environment;
 import io.isoproof.recorder.protocol.FlowControl;
 import io.isoproof.recorder.protocol.GroupState;
-import io.isoproof.recorder.protocol.InvocationCounter;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.Message.Acknowledgement;
 import io.isoproof.recorder.protocol.Message.Append;
@@ -59,7 +59,7 @@ public final class Replica implements StateMachine {
   private final CatchUp catchUp;
   private final WriterCounter writers;
   private final AdmissionControl admission;
-  private final InvocationCounter invocations = new InvocationCounter();
+  private final ReportedInvocations invocations = new ReportedInvocations();
 
   /** Acknowledgements are cumulative, so each stream gets one for each group commit. */
   private final Map<Integer, PendingReply> pendingReplies = new LinkedHashMap<>();
@@ -112,7 +112,7 @@ public final class Replica implements StateMachine {
     complete =
         watermark.confirmsCompleteDisk(index, storage)
             && getKnownPlacementEpoch() == placementEpoch;
-    invocations.updateAll(storage.getState().invocationCounts());
+    invocations.updateStreams(storage.getState().invocations());
     verified = complete && watermark.readValue().isPresent();
     saveStateIfChanged();
     updateWatermark();
@@ -201,22 +201,16 @@ public final class Replica implements StateMachine {
         lengths.size(),
         lengths.getTotal(),
         catchUp.countMissing(),
-        countKnownInvocations(),
+        countKnownInvocations().computeSum(),
         usage.usedBytes(),
         usage.freeBytes(),
         usage.lowSpace(),
         usage.full());
   }
 
-  /**
-   * Writers are told a total of recorded invocations only. This total covers all stored ones, so no
-   * failure makes it smaller than one that a writer was told.
-   */
-  private long countKnownInvocations() {
-    InvocationCounter known = new InvocationCounter();
-    known.updateAll(invocations.getCounts());
-    known.updateAll(storage.getInvocationCounts());
-    return known.getTotal();
+  /** Returns upper bounds of the counts that any writer was told. */
+  public InvocationCounts countKnownInvocations() {
+    return invocations.computeUpperBounds(storage.getInvocationCounts());
   }
 
   /** During a first start, outdated summaries can briefly look like a lost majority. */
@@ -267,13 +261,13 @@ public final class Replica implements StateMachine {
         admission.addBatch(append.stream(), weight);
       }
     }
-    invocations.update(append.stream(), append.invocationCount());
+    invocations.updateStream(append.stream(), append.invocationCounts());
     return Message.AppendResult.STORED;
   }
 
   private void onSummary(Summary summary) {
     mergeGroup(summary.group());
-    invocations.updateAll(summary.invocationCounts());
+    invocations.updateStreams(summary.invocations());
     if (summary.isCurrent(group.vector())) {
       recovery.onSummary(summary);
       catchUp.onSummary(summary, !isActive() || group.fence().sealEpoch() > 0);
@@ -286,7 +280,7 @@ public final class Replica implements StateMachine {
     if (!complete) {
       replacedDisk = sender;
       summaryRecipients.add(sender);
-      invocations.updateAll(summary.invocationCounts());
+      invocations.updateStreams(summary.invocations());
       if (recovery.offerReplacedDisk(summary, group.vector())) {
         catchUp.onSummary(summary, /* urgent= */ true);
       }
@@ -392,9 +386,9 @@ public final class Replica implements StateMachine {
     DurableState saved = storage.getState();
     boolean areCountsDue =
         environment.readTimerNanos() - saveNanos > COUNT_SAVE_INTERVAL_NANOS
-            && invocations.getTotal() != saved.invocationCounts().getTotal();
+            && invocations.getSum() != saved.invocations().sums().getTotal();
     if (areCountsDue || complete != saved.complete() || !group.equals(saved.group())) {
-      storage.saveState(new DurableState(group, complete, invocations.getCounts()));
+      storage.saveState(new DurableState(group, complete, invocations.copyStreams()));
       saveNanos = environment.readTimerNanos();
     }
   }
@@ -436,7 +430,7 @@ public final class Replica implements StateMachine {
         pending.result(),
         storage.getLength(stream),
         pending.attempt(),
-        invocations.getTotal(),
+        invocations.sumStreams(),
         new FlowControl(
             writers.getCount(),
             admission.computePauseNanos(stream),
@@ -458,6 +452,6 @@ public final class Replica implements StateMachine {
         firstReplacements.getMask(),
         storage.getLengths(),
         requiredLengths.getMissingLengths(),
-        invocations.getCounts());
+        invocations.copyStreams());
   }
 }

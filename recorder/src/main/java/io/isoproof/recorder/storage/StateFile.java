@@ -9,6 +9,7 @@ import io.isoproof.history.storage.RunLayout;
 import io.isoproof.recorder.protocol.ClosedStreams;
 import io.isoproof.recorder.protocol.GroupState;
 import io.isoproof.recorder.protocol.StreamCounts;
+import io.isoproof.recorder.protocol.StreamInvocations;
 import io.isoproof.recorder.protocol.WireReader;
 import io.isoproof.recorder.protocol.WireWriter;
 import io.isoproof.recorder.replica.DurableState;
@@ -16,6 +17,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,8 +58,9 @@ final class StateFile {
         .writeBytes(identity.getBytes(UTF_8))
         .writeGroupWithoutClosures(newState.group())
         .writeBoolean(newState.complete())
-        .writeCounts(newState.invocationCounts())
-        .writeCounts(newState.group().closedStreams().codes());
+        .writeCounts(newState.invocations().sums())
+        .writeCounts(newState.group().closedStreams().codes())
+        .writeCountsList(newState.invocations().byKeySpace());
     buffer.writeInt(Checksums.computeChecksum(buffer.array(), 0, buffer.writerIndex()));
     disk.writeFile(NAME, ByteBufUtil.getBytes(buffer));
     state = newState;
@@ -112,6 +115,9 @@ final class StateFile {
     if (content.isReadable()) {
       group = group.withClosedStreams(new ClosedStreams(reader.readCounts()));
     }
-    return new DurableState(group, complete, invocationCounts);
+    List<StreamCounts> countsByKeySpace =
+        content.isReadable() ? reader.readCountsList() : List.of();
+    return new DurableState(
+        group, complete, new StreamInvocations(invocationCounts, countsByKeySpace));
   }
 }

@@ -1,5 +1,6 @@
 package io.isoproof.recorder.writer;
 
+import io.isoproof.history.batch.InvocationCounts;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -10,15 +11,15 @@ final class BatchQueue {
   private static final int OVERHEAD_BYTES = 48;
 
   @SuppressWarnings("ArrayRecordComponent") // Payloads are neither modified nor compared.
-  private record Entry(byte[] payload, int invocationCount, long startOffset) {}
+  private record Entry(byte[] payload, InvocationCounts invocationCounts, long startOffset) {}
 
   private final Map<Long, Entry> entries = new HashMap<>();
   private long firstSequence;
   private long endSequence;
   private long endOffset;
 
-  void add(byte[] payload, int invocationCount) {
-    entries.put(endSequence++, new Entry(payload, invocationCount, endOffset));
+  void add(byte[] payload, InvocationCounts invocationCounts) {
+    entries.put(endSequence++, new Entry(payload, invocationCounts, endOffset));
     endOffset += payload.length + OVERHEAD_BYTES;
   }
 
@@ -35,8 +36,8 @@ final class BatchQueue {
     return endSequence;
   }
 
-  int getInvocationCount(long sequence) {
-    return getEntry(sequence).invocationCount();
+  InvocationCounts getInvocationCounts(long sequence) {
+    return getEntry(sequence).invocationCounts();
   }
 
   byte[] getPayload(long sequence) {

@@ -1,5 +1,6 @@
 package io.isoproof.recorder.writer;
 
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RecordingException.Reason;
 import io.isoproof.recorder.RoundTrip;
@@ -50,8 +51,8 @@ public final class QuorumWriter implements StateMachine {
   private final long[] sortedIntervalNanos;
   private CrashVector vector;
   private long recordedLength;
-  private long recordedInvocationCount;
-  private long invocationTotal;
+  private InvocationCounts streamCounts = InvocationCounts.ZERO;
+  private InvocationCounts runCounts = InvocationCounts.ZERO;
   private long probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
   private long probeNanosPerWriter = PROBE_INTERVAL_NANOS_PER_WRITER;
   private long windowBytes;
@@ -78,8 +79,8 @@ public final class QuorumWriter implements StateMachine {
   }
 
   /** Queues a batch for the next {@link #flush} and returns its sequence number. */
-  public long append(byte[] payload, int invocationCount) {
-    batches.add(payload, invocationCount);
+  public long append(byte[] payload, InvocationCounts invocationCounts) {
+    batches.add(payload, invocationCounts);
     return batches.getEndSequence() - 1;
   }
 
@@ -170,7 +171,7 @@ public final class QuorumWriter implements StateMachine {
             payloads,
             batches.getFirstSequence(),
             recorder.attempt,
-            recordedInvocationCount,
+            streamCounts,
             environment.readStamp()));
     recorder.nextSequence += payloads.size();
     recorder.sendNanos = environment.readTimerNanos();
@@ -189,7 +190,7 @@ public final class QuorumWriter implements StateMachine {
     if (reply.workloadEnded()) {
       listener.onWorkloadEnded();
     }
-    invocationTotal = Math.max(invocationTotal, reply.invocationTotal());
+    runCounts = runCounts.mergeCounts(reply.invocationCounts());
     int writerCount = reply.flowControl().writerCount();
     probeIntervalNanos = Math.max(MIN_PROBE_INTERVAL_NANOS, writerCount * probeNanosPerWriter);
     windowBytes =
@@ -234,10 +235,10 @@ public final class QuorumWriter implements StateMachine {
         sortedLengths[recorders.size() - Quorums.getMajoritySize(recorders.size())];
     if (majorityLength > recordedLength) {
       while (recordedLength < majorityLength) {
-        recordedInvocationCount += batches.getInvocationCount(recordedLength++);
+        streamCounts = streamCounts.addCounts(batches.getInvocationCounts(recordedLength++));
         recordedNanos.enqueue(environment.readTimerNanos());
       }
-      listener.onAcknowledged(recordedLength, invocationTotal);
+      listener.onAcknowledged(recordedLength, runCounts);
     }
     while (batches.getFirstSequence() < sortedLengths[0] || exceedsRetention()) {
       batches.removeFirst();

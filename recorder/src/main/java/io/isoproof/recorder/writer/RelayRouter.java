@@ -1,5 +1,6 @@
 package io.isoproof.recorder.writer;
 
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Message;
 import io.isoproof.recorder.protocol.Message.Acknowledgement;
@@ -187,7 +188,7 @@ public final class RelayRouter implements StateMachine {
             List.of(),
             append.firstRetainedSequence(),
             0,
-            0,
+            InvocationCounts.ZERO,
             append.sendStamp());
   }
 

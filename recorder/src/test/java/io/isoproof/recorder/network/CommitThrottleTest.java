@@ -2,6 +2,7 @@ package io.isoproof.recorder.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.protocol.CrashVector;
 import io.isoproof.recorder.protocol.Endpoint;
 import io.isoproof.recorder.protocol.Message;
@@ -58,6 +59,7 @@ final class CommitThrottleTest implements StateMachine {
   }
 
   private static Message.Append createAppend(List<byte[]> batches) {
-    return new Message.Append(CrashVector.createInitial(1), 0, 0, batches, 0, 0, 0, 0);
+    return new Message.Append(
+        CrashVector.createInitial(1), 0, 0, batches, 0, 0, InvocationCounts.ZERO, 0);
   }
 }

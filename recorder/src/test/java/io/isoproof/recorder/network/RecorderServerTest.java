@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.history.batch.BatchEncoder;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderConfiguration;
@@ -63,7 +64,7 @@ final class RecorderServerTest {
   private static final class Events implements StreamWriter.Listener {
     final CompletableFuture<RecordingException> failure = new CompletableFuture<>();
     final CompletableFuture<RoundTrip> roundTrip = new CompletableFuture<>();
-    volatile long invocationTotal;
+    volatile InvocationCounts invocationCounts = InvocationCounts.ZERO;
     volatile boolean workloadEnded;
 
     @Override
@@ -72,8 +73,8 @@ final class RecorderServerTest {
     }
 
     @Override
-    public void onAcknowledged(long batchCount, long total) {
-      invocationTotal = total;
+    public void onAcknowledged(long batchCount, InvocationCounts counts) {
+      invocationCounts = counts;
     }
 
     @Override
@@ -223,7 +224,7 @@ final class RecorderServerTest {
 
     WorkerStreams streams = control.getWorkerStreams(TIMEOUT).get();
     assertThat(streams.lengths()).isEqualTo(Map.of(7, 100L));
-    assertThat(streams.invocationTotal()).isEqualTo(100);
+    assertThat(streams.invocationCounts().computeSum()).isEqualTo(100);
 
     servers.remove(0).close();
     servers.remove(1).close();
@@ -373,17 +374,17 @@ final class RecorderServerTest {
   }
 
   @Test
-  void acknowledgementsCarryTheInvocationTotalOfAllStreams() throws Exception {
+  void acknowledgementsCarryEachKeySpacesInvocationsOfAllStreams() throws Exception {
     startAllServers();
     appendBatches(0, 30);
     awaitStatuses(status -> status.invocationTotal() == 30);
 
     StreamWriter writer = appendBatches(1, 12);
-    while (events.invocationTotal < 42) {
-      writer.append(new BatchEncoder().finishBatch(), 0);
+    while (events.invocationCounts.computeSum() < 42) {
+      writer.append(new BatchEncoder().finishBatch(), InvocationCounts.ZERO);
       assertThat(writer.awaitAcknowledged(TIMEOUT)).isTrue();
     }
-    assertThat(events.invocationTotal).isEqualTo(42);
+    assertThat(events.invocationCounts).isEqualTo(new InvocationCounts(0, List.of(30L, 12L)));
   }
 
   @Test
@@ -399,6 +400,8 @@ final class RecorderServerTest {
     assertThat(control.getStatuses(TIMEOUT).get())
         .extracting(RecorderStatus::invocationTotal)
         .containsOnly(30L);
+    assertThat(control.getWorkerStreams(TIMEOUT).get().invocationCounts().getTotal(0))
+        .isEqualTo(30);
   }
 
   @Test
@@ -483,7 +486,9 @@ final class RecorderServerTest {
     StreamWriter writer = StreamWriter.open(group, stream, new StampClock(ClockFault.NONE), events);
     clients.add(writer);
     for (int sequence = 0; sequence < batchCount; sequence++) {
-      writer.append(TestBatches.createBatch(stream, sequence).payload(), 1);
+      writer.append(
+          TestBatches.createBatch(stream, sequence).payload(),
+          new InvocationCounts(0, stream == 0 ? List.of(1L) : List.of(0L, 1L)));
     }
     return writer;
   }

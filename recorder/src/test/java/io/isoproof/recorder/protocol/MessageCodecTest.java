@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.TestBatches;
 import io.isoproof.recorder.protocol.Message.Acknowledgement;
 import io.isoproof.recorder.protocol.Message.Append;
@@ -40,20 +41,38 @@ final class MessageCodecTest {
             ClosedStreams.createUndecided(List.of(4))
                 .merge(ClosedStreams.createDecided(Map.of(5, 0L))));
     return Stream.of(
-        new Append(VECTOR, 4, 5, List.of(new byte[] {1, 2}, new byte[0]), 3, 6, 7, -8),
+        new Append(
+            VECTOR,
+            4,
+            5,
+            List.of(new byte[] {1, 2}, new byte[0]),
+            3,
+            6,
+            new InvocationCounts(7, List.of(0L, 2L)),
+            -8),
         new Acknowledgement(
             2,
             VECTOR,
             Message.AppendResult.GAP,
             3,
             4,
-            5,
+            new InvocationCounts(5, List.of(1L)),
             new FlowControl(9, 10, 11),
             -6,
             7,
             8,
             true),
-        new Summary(1, group, true, false, true, 100, 5, counts, counts, StreamCounts.EMPTY),
+        new Summary(
+            1,
+            group,
+            true,
+            false,
+            true,
+            100,
+            5,
+            counts,
+            counts,
+            new StreamInvocations(counts, List.of(StreamCounts.EMPTY, counts))),
         new ControlRequest(group),
         new Message.PlacementGossip(
             RecorderPlacement.parseAddresses(List.of("a:1", "[::1]:2@3", "c:3@1023/spare"))),

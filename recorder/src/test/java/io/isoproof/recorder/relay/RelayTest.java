@@ -2,6 +2,7 @@ package io.isoproof.recorder.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.protocol.Endpoint;
@@ -203,7 +204,7 @@ final class RelayTest {
           result,
           length,
           append.attempt(),
-          0,
+          InvocationCounts.ZERO,
           new FlowControl(1, 0, 0),
           0,
           0,
@@ -252,7 +253,7 @@ final class RelayTest {
     @Override
     void runTimers() {
       if ((nowMillis + stream) % BATCH_INTERVAL_MILLIS == 0) {
-        router.getWriter().append(new byte[1], 1);
+        router.getWriter().append(new byte[1], InvocationCounts.of(1));
       }
       super.runTimers();
     }
@@ -268,7 +269,7 @@ final class RelayTest {
     }
 
     @Override
-    public void onAcknowledged(long batchCount, long invocationTotal) {
+    public void onAcknowledged(long batchCount, InvocationCounts counts) {
       recordedCount = batchCount;
     }
 

@@ -12,6 +12,7 @@ import io.isoproof.recorder.protocol.Message.Fetch;
 import io.isoproof.recorder.protocol.Message.FetchReply;
 import io.isoproof.recorder.protocol.Message.Summary;
 import io.isoproof.recorder.protocol.StreamCounts;
+import io.isoproof.recorder.protocol.StreamInvocations;
 import io.isoproof.recorder.storage.Disk;
 import io.isoproof.recorder.storage.FileDisk;
 import io.isoproof.recorder.storage.ManualExecutor;
@@ -160,7 +161,7 @@ final class CatchUpTest {
               0,
               StreamCounts.copyOf(Map.of(0, PEER_LENGTH)),
               StreamCounts.EMPTY,
-              StreamCounts.EMPTY),
+              StreamInvocations.EMPTY),
           urgent);
     }
     catchUp.onTick();

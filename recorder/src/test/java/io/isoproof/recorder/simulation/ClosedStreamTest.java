@@ -3,6 +3,7 @@ package io.isoproof.recorder.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.TestBatches;
 import io.isoproof.recorder.control.ControlSession;
 import io.isoproof.recorder.protocol.CrashVector;
@@ -133,7 +134,14 @@ final class ClosedStreamTest {
     clientRecord.addSent(batch);
     var append =
         new Message.Append(
-            CrashVector.createInitial(3), STREAM_ID, 0, List.of(batch.payload()), 0, 0, 1, 0);
+            CrashVector.createInitial(3),
+            STREAM_ID,
+            0,
+            List.of(batch.payload()),
+            0,
+            0,
+            InvocationCounts.of(1),
+            0);
     for (int index : recorderIndexes) {
       workerEndpoints.get(index).send(append);
     }

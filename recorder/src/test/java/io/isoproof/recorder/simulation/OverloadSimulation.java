@@ -1,6 +1,7 @@
 package io.isoproof.recorder.simulation;
 
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.storage.LogFormat;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RoundTrip;
@@ -153,7 +154,8 @@ final class OverloadSimulation {
         progressNanos = scheduler.getNanos();
       }
       if (appendedCount - acknowledgedCount < maxUnacknowledgedCount) {
-        writer.append(TestBatches.createBatch(stream, appendedCount++).payload(), 1);
+        writer.append(
+            TestBatches.createBatch(stream, appendedCount++).payload(), InvocationCounts.of(1));
         writer.flush();
       }
     }
@@ -170,7 +172,7 @@ final class OverloadSimulation {
     }
 
     @Override
-    public void onAcknowledged(long batchCount, long invocationTotal) {
+    public void onAcknowledged(long batchCount, InvocationCounts counts) {
       acknowledgedCount = batchCount;
       progressNanos = scheduler.getNanos();
     }

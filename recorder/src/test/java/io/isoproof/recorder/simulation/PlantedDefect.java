@@ -48,7 +48,7 @@ enum PlantedDefect {
                   group.established(),
                   group.closedStreams()),
               state.complete(),
-              state.invocationCounts()));
+              state.invocations()));
       return storage;
     }
   },
@@ -142,7 +142,7 @@ enum PlantedDefect {
         summary.firstReplacementMask(),
         summary.lengths(),
         summary.missingLengths(),
-        summary.invocationCounts());
+        summary.invocations());
   }
 
   private static Message hideIncarnations(Message message, LongPredicate isHidden) {
@@ -177,7 +177,7 @@ enum PlantedDefect {
         reply.result(),
         length,
         reply.attempt(),
-        reply.invocationTotal(),
+        reply.invocationCounts(),
         reply.flowControl(),
         reply.sendStamp(),
         reply.arrivalReading(),

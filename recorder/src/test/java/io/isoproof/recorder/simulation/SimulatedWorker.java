@@ -3,6 +3,7 @@ package io.isoproof.recorder.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.history.batch.Batch;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RecordingException.Reason;
 import io.isoproof.recorder.RoundTrip;
@@ -85,7 +86,7 @@ final class SimulatedWorker implements StateMachine, StreamWriter.Listener {
     if (!stopped && appendedCount - acknowledgedCount < MAX_PENDING_BATCHES) {
       Batch batch = TestBatches.createBatch(stream, appendedCount++);
       clientRecord.addSent(batch);
-      writer.append(batch.payload(), 1);
+      writer.append(batch.payload(), new InvocationCounts(0, List.of(1L)));
     }
     machine.onTick();
   }
@@ -101,10 +102,11 @@ final class SimulatedWorker implements StateMachine, StreamWriter.Listener {
   }
 
   @Override
-  public void onAcknowledged(long batchCount, long invocationTotal) {
+  public void onAcknowledged(long batchCount, InvocationCounts counts) {
     acknowledgedCount = batchCount;
     clientRecord.addAcknowledged(stream, batchCount);
-    assertThat(invocationTotal).isLessThanOrEqualTo(clientRecord.countAcknowledged());
+    assertThat(counts.otherCount()).isZero();
+    assertThat(counts.getTotal(0)).isLessThanOrEqualTo(clientRecord.countAcknowledged());
   }
 
   /** All stamp clocks show the simulated time, so the four readings must be in order. */

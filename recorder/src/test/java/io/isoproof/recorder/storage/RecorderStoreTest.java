@@ -14,6 +14,7 @@ import io.isoproof.recorder.protocol.Message.FetchReply;
 import io.isoproof.recorder.protocol.SealedLengths;
 import io.isoproof.recorder.protocol.StreamCounts;
 import io.isoproof.recorder.protocol.StreamIds;
+import io.isoproof.recorder.protocol.StreamInvocations;
 import io.isoproof.recorder.replica.DurableState;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -40,7 +41,7 @@ final class RecorderStoreTest {
   private static final int LOG_BYTES = 2000;
   private static final long MAX_BYTES = 1 << 20;
   private static final DurableState COMPLETE_STATE =
-      new DurableState(GroupState.createInitial(3), true, StreamCounts.EMPTY);
+      new DurableState(GroupState.createInitial(3), true, StreamInvocations.EMPTY);
 
   @TempDir Path root;
   private final ManualExecutor executor = new ManualExecutor();

@@ -5,6 +5,7 @@ import static io.isoproof.recorder.protocol.Message.AppendResult.GAP;
 import static io.isoproof.recorder.protocol.Message.AppendResult.STORED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RecordingException.Reason;
 import io.isoproof.recorder.StreamWriter;
@@ -42,7 +43,7 @@ final class QuorumWriterTest implements StreamWriter.Listener {
   private Reason failure;
 
   @Override
-  public void onAcknowledged(long batchCount, long invocationTotal) {
+  public void onAcknowledged(long batchCount, InvocationCounts counts) {
     acknowledgedCount = batchCount;
   }
 
@@ -199,13 +200,24 @@ final class QuorumWriterTest implements StreamWriter.Listener {
   }
 
   private void appendBatch() {
-    writer.append(new byte[1000], 1);
+    writer.append(new byte[1000], InvocationCounts.of(1));
     writer.flush();
   }
 
   private void receiveReply(int recorder, Message.AppendResult result, long length) {
     writer.onMessage(
-        new Acknowledgement(recorder, vector, result, length, 0, 0, flowControl, 0, 0, 0, false),
+        new Acknowledgement(
+            recorder,
+            vector,
+            result,
+            length,
+            0,
+            InvocationCounts.ZERO,
+            flowControl,
+            0,
+            0,
+            0,
+            false),
         recorders.get(recorder));
     writer.flush();
   }

@@ -13,8 +13,6 @@ import io.isoproof.run.config.TestConfiguration.RecordingSection;
 import io.isoproof.run.config.TestConfiguration.Timeouts;
 import io.isoproof.run.config.TestConfiguration.WorkloadSection;
 import io.isoproof.transport.Json;
-import io.isoproof.workload.KeyDistribution;
-import io.isoproof.workload.WorkloadOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,20 +54,6 @@ public final class TestFileParser {
           "timeouts",
           "fleet",
           "metrics-port");
-  static final List<String> WORKLOAD_KEYS =
-      List.of(
-          "workers",
-          "processes",
-          "rate",
-          "min-operations",
-          "max-operations",
-          "read-fraction",
-          "live-keys",
-          "key-distribution",
-          "key-skew",
-          "appends-per-key",
-          "lookahead",
-          "timeout");
   static final List<String> RECORDING_KEYS =
       List.of("recorders", "max-size", "keep-runs", "clock-faults");
   static final List<String> TIMEOUT_KEYS =
@@ -86,11 +70,6 @@ public final class TestFileParser {
   static final List<String> FLEET_KEYS =
       List.of("coordinators", "credentials", "agents", "join-timeout", "cells", "max-lost");
   private static final List<String> SCHEDULE_FILE_KEYS = List.of("duration", "seed", "faults");
-  private static final int DEFAULT_WORKER_COUNT = 32;
-  private static final int DEFAULT_WORKERS_PER_PROCESS = 100;
-
-  /** The packet rate of the recorders and the database grows with the process count. */
-  private static final int MAX_DEFAULT_PROCESS_COUNT = 250;
 
   private final Map<String, Node> overrides = new HashMap<>();
 
@@ -234,7 +213,8 @@ public final class TestFileParser {
       YamlMapping root, DatabaseParser databaseParser, String defaultName, boolean usesFleet) {
     DatabaseSection database = databaseParser.parseSection();
     WorkloadSection workload =
-        parseWorkload(root.getMapping("workload", WORKLOAD_KEYS), database.countClusters());
+        WorkloadParser.parseWorkload(
+            root.getMapping("workload", WorkloadParser.KEYS), database.countClusters());
     RecordingSection recording =
         parseRecording(
             root.getMapping("recording", RECORDING_KEYS), usesFleet, workload.processCount());
@@ -294,61 +274,6 @@ public final class TestFileParser {
       }
       return value.asConstant(List.of(ConsistencyModel.values())); // Throws, with a suggestion.
     }
-  }
-
-  private static WorkloadSection parseWorkload(YamlMapping section, int clusterCount) {
-    int workerCount =
-        section.getInteger("workers", clusterCount, 400_000, DEFAULT_WORKER_COUNT * clusterCount);
-    WorkloadOptions standard =
-        WorkloadOptions.createStandard(Math.ceilDiv(workerCount, clusterCount));
-    int minOperationCount =
-        section.getInteger("min-operations", 1, 1_000, standard.minOperationCount());
-    KeyDistribution distribution =
-        section.getConstant("key-distribution", standard.keyDistribution());
-    return new WorkloadSection(
-        workerCount,
-        parseProcessCount(section, workerCount, clusterCount),
-        section.getNumber("rate", 0, 100_000_000, 0),
-        new WorkloadOptions(
-            minOperationCount,
-            section.getInteger(
-                "max-operations",
-                minOperationCount,
-                1_000,
-                Math.max(minOperationCount, standard.maxOperationCount())),
-            section.getNumber("read-fraction", 0, 1, standard.readFraction()),
-            section.getInteger("live-keys", 1, 10_000_000, standard.liveKeyCount()),
-            distribution,
-            section.getNumber(
-                "key-skew",
-                distribution == KeyDistribution.EXPONENTIAL ? 1 : 0,
-                100,
-                distribution.getDefaultSkew()),
-            section.getInteger("appends-per-key", 1, 10_000, standard.appendsPerKey()),
-            section.getInteger("lookahead", 0, WorkloadOptions.MAX_LOOKAHEAD, standard.lookahead()),
-            parseTransactionTimeout(section, Duration.ofMillis(standard.timeoutMillis()))
-                .toMillis()));
-  }
-
-  /** Returns a multiple of {@code clusterCount}, because each process uses one cluster. */
-  private static int parseProcessCount(YamlMapping section, int workerCount, int clusterCount) {
-    int requestedCount =
-        section.getInteger(
-            "processes",
-            1,
-            10_000,
-            Math.min(
-                MAX_DEFAULT_PROCESS_COUNT, Math.ceilDiv(workerCount, DEFAULT_WORKERS_PER_PROCESS)));
-    return clusterCount
-        * Math.min(workerCount / clusterCount, Math.ceilDiv(requestedCount, clusterCount));
-  }
-
-  private static Duration parseTransactionTimeout(YamlMapping section, Duration defaultTimeout) {
-    Duration timeout = section.getDuration("timeout", defaultTimeout);
-    if (timeout.compareTo(Duration.ofHours(1)) > 0) {
-      throw section.createError("timeout", "expected at most 1h.");
-    }
-    return timeout;
   }
 
   private static RecordingSection parseRecording(

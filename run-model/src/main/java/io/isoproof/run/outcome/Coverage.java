@@ -75,8 +75,7 @@ public record Coverage(
         computeMinAppendRate(workload.configuration()) * windows.eligibleMillis() / 1_000;
     return new Coverage(
         windows.intervals().size(),
-        timeline.countCommittingWindows(
-            windows.intervals(), minAppendCount, options.readFraction() != 0),
+        timeline.countCommittingWindows(windows.intervals(), minAppendCount, options.hasReads()),
         plannedCount,
         effectiveCountByKind.values().stream().mapToLong(Long::longValue).sum(),
         workload.faults().stream().filter(PlannedFault::skipped).count(),
@@ -88,7 +87,7 @@ public record Coverage(
   /** Returns the appends a second below which a cluster counts as hung, not as committing. */
   private static double computeMinAppendRate(TestConfiguration configuration) {
     double plannedRate = configuration.workload().rate() / configuration.database().countClusters();
-    double appendFraction = 1 - configuration.workload().options().readFraction();
+    double appendFraction = configuration.workload().options().computeMinAppendFraction();
     return Math.min(1, (plannedRate == 0 ? Double.MAX_VALUE : plannedRate) * appendFraction / 10);
   }
 

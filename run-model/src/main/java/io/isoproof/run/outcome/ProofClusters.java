@@ -1,11 +1,11 @@
 package io.isoproof.run.outcome;
 
 import io.isoproof.checker.CheckResult;
+import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
 import io.isoproof.run.config.TestConfiguration.DatabaseSection;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.workload.generator.KeySpace;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -50,6 +50,6 @@ public final class ProofClusters {
   }
 
   private static int computeClusterIndex(ProofTransaction transaction) {
-    return KeySpace.computeClusterIndex(Long.parseLong(transaction.operations().getFirst().key()));
+    return KeyRanges.findCluster(Long.parseLong(transaction.operations().getFirst().key()));
   }
 }

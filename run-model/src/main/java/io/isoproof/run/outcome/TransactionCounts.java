@@ -2,6 +2,7 @@ package io.isoproof.run.outcome;
 
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.workload.WorkerCounts;
+import io.isoproof.workload.shape.Shape;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,7 +57,8 @@ public record TransactionCounts(
       return EMPTY;
     }
     TestConfiguration configuration = workload.configuration();
-    List<String> shapeNames = List.of("standard");
+    List<String> shapeNames =
+        configuration.workload().options().shapes().stream().map(Shape::name).toList();
     Map<String, ShapeTotal> shapes = new LinkedHashMap<>();
     Map<String, NodeTotal> nodes = new LinkedHashMap<>();
     shapeNames.forEach(name -> shapes.put(name, new ShapeTotal(name, 0, 0, 0, 0)));

@@ -33,7 +33,8 @@ class TestFileSchemaTest {
     Map.ofEntries(
             Map.entry("", TestFileParser.ROOT_KEYS),
             Map.entry("/properties/database", DatabaseParser.KEYS),
-            Map.entry("/properties/workload", TestFileParser.WORKLOAD_KEYS),
+            Map.entry("/properties/workload", WorkloadParser.KEYS),
+            Map.entry("/$defs/shape", WorkloadParser.SHAPE_KEYS),
             Map.entry("/properties/recording", TestFileParser.RECORDING_KEYS),
             Map.entry("/properties/timeouts", TestFileParser.TIMEOUT_KEYS),
             Map.entry("/properties/fleet", TestFileParser.FLEET_KEYS),

@@ -6,6 +6,7 @@ import io.isoproof.agent.os.JvmRole;
 import io.isoproof.benchmarks.recording.LaunchOptions;
 import io.isoproof.benchmarks.recording.RecorderProcesses;
 import io.isoproof.history.batch.BatchEncoder;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
@@ -42,11 +43,11 @@ final class RelayFailureTest implements StreamWriter.Listener {
         StreamWriter writer = openWriter(recorders.getGroup(), PROCESS_COUNT - 1)) {
       try (var _ = openWriter(recorders.getGroup(), 0)) {
         recordPhase(writer);
-        writer.append(new BatchEncoder().finishBatch(), 0);
+        writer.append(new BatchEncoder().finishBatch(), InvocationCounts.ZERO);
       }
       try (var _ = openWriter(recorders.getGroup(), 1)) {
         recordPhase(writer);
-        writer.append(new BatchEncoder().finishBatch(), 0);
+        writer.append(new BatchEncoder().finishBatch(), InvocationCounts.ZERO);
       }
 
       assertThat(writer.awaitAcknowledged(PHASE_TIMEOUT)).as("recorded without a relay").isTrue();
@@ -98,7 +99,7 @@ final class RelayFailureTest implements StreamWriter.Listener {
   }
 
   @Override
-  public void onAcknowledged(long batchCount, long invocationTotal) {}
+  public void onAcknowledged(long batchCount, InvocationCounts counts) {}
 
   @Override
   public void onFailed(RecordingException exception) {}
@@ -112,7 +113,7 @@ final class RelayFailureTest implements StreamWriter.Listener {
   private static void recordPhase(StreamWriter writer) throws InterruptedException {
     Instant deadline = Instant.now().plus(PHASE_TIMEOUT);
     for (int batch = 0; batch < PHASE_BATCH_COUNT; batch++) {
-      writer.append(new BatchEncoder().finishBatch(), 0);
+      writer.append(new BatchEncoder().finishBatch(), InvocationCounts.ZERO);
       assertThat(writer.awaitAcknowledged(Duration.between(Instant.now(), deadline))).isTrue();
     }
   }

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Yields each key of one worker's slots soon after it retires, and the keys that need another read.
- * Owned by that worker.
+ * Yields each key of one worker's slots in one key space soon after it retires, and the keys that
+ * need another read. Owned by that worker.
  */
 public final class RetiredKeys {
   private static final int MAX_KEY_COUNT = 128;
@@ -70,7 +70,10 @@ public final class RetiredKeys {
       int slot = slots[index];
       long liveGeneration = keySpace.getGeneration(slot, dueTotal);
       while (nextGenerations[index] < liveGeneration && keys.size() < MAX_KEY_COUNT) {
-        keys.add(keySpace.getKey(slot, nextGenerations[index]++));
+        long firstKey = keySpace.getKey(slot, nextGenerations[index]++);
+        for (int offset = 0; offset < keySpace.getBucketSize(); offset++) {
+          keys.add(firstKey + offset);
+        }
       }
       nextRetirementTotal =
           Math.min(nextRetirementTotal, keySpace.getRetirementTotal(slot, nextGenerations[index]));

@@ -2,8 +2,11 @@ package io.isoproof.workload.generator;
 
 import io.isoproof.api.MicroOperation;
 import io.isoproof.history.batch.Batch;
-import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.history.batch.InvocationCounts;
+import io.isoproof.history.digest.KeyRanges;
+import io.isoproof.workload.shape.TransactionMix;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -13,29 +16,24 @@ public final class TransactionGenerator {
   /** The limit for a transaction's reads. It leaves a quarter of a batch for its other events. */
   public static final int MAX_TOTAL_ELEMENT_COUNT = Batch.MAX_PAYLOAD_BYTES / 4 * 3 / Long.BYTES;
 
-  private final WorkloadOptions options;
-  private final KeySpace keySpace;
+  private final KeyLayout layout;
   private final int streamId;
-  private final int maxReadCount;
 
-  /** The highest generation of each slot to which this stream appended. */
-  private final long[] generations;
+  /** By key space and live key, the highest generation to which this stream appended. */
+  private final long[][] generations;
 
   /** The number of this stream's appends to that generation. */
-  private final long[] appendCounts;
+  private final long[][] appendCounts;
 
   /** The highest count that this stream has used for any key. */
   private long maxAppendCount;
 
-  public TransactionGenerator(WorkloadOptions options, KeySpace keySpace, int streamId) {
-    this.options = options;
-    this.keySpace = keySpace;
+  public TransactionGenerator(KeyLayout layout, int streamId) {
+    this.layout = layout;
     this.streamId = streamId;
-    // Workers with an outdated invocation total make a list longer than expected.
-    maxReadCount =
-        (int) Math.max(1, MAX_TOTAL_ELEMENT_COUNT / (2 * keySpace.getMaxExpectedLength()));
-    generations = new long[keySpace.getSlotCount()];
-    appendCounts = new long[keySpace.getSlotCount()];
+    generations = new long[layout.countKeySpaces()][];
+    Arrays.setAll(generations, index -> new long[layout.getKeySpace(index).countLiveKeys()]);
+    appendCounts = Arrays.stream(generations).map(long[]::clone).toArray(long[][]::new);
   }
 
   /** Returns a read of each of {@code keys}. */
@@ -43,28 +41,50 @@ public final class TransactionGenerator {
     return keys.longStream().<MicroOperation>mapToObj(MicroOperation.Read::new).toList();
   }
 
-  /** Returns micro-operations on the keys that are live at {@code invocationTotal}. */
-  public List<MicroOperation> generateOperations(RandomGenerator random, long invocationTotal) {
-    MicroOperation[] operations =
-        new MicroOperation
-            [random.nextInt(options.minOperationCount(), options.maxOperationCount() + 1)];
+  /**
+   * Returns micro-operations on keys that are live at {@code counts}.
+   *
+   * @param workerIndex the worker's index within its cluster, which selects its group
+   */
+  public List<MicroOperation> generateOperations(
+      RandomGenerator random, TransactionMix mix, int workerIndex, InvocationCounts counts) {
+    KeySpace keySpace = layout.getKeySpace(mix.keySpaceIndex());
+    long total = counts.getTotal(mix.keySpaceIndex());
+    int group = keySpace.findGroup(workerIndex);
+    // Workers with an outdated invocation total make a list longer than expected.
+    double maxListLength =
+        2 * keySpace.getMaxInvocationsPerKey() * mix.computeAppendsPerTransaction();
+    int operationCount = random.nextInt(mix.minOperationCount(), mix.maxOperationCount() + 1);
+    List<MicroOperation> operations = new ArrayList<>(operationCount);
     int readCount = 0;
-    for (int index = 0; index < operations.length; index++) {
-      operations[index] =
-          random.nextDouble() < options.readFraction()
-              ? generateRead(random, invocationTotal)
-              : generateAppend(random, invocationTotal);
-      if (operations[index] instanceof MicroOperation.Read && ++readCount > maxReadCount) {
-        return List.of(Arrays.copyOf(operations, index));
+    for (int index = 0; index < operationCount; index++) {
+      boolean isRead = random.nextDouble() < mix.readFraction();
+      int slot = keySpace.chooseSlot(random, group, mix.liveKeyCount(), total);
+      long generation = keySpace.getGeneration(slot, total);
+      if (!isRead) {
+        operations.add(allocateAppend(random, mix.keySpaceIndex(), slot, generation));
+      } else if (readCount > 0
+          && (readCount + keySpace.getBucketSize()) * maxListLength > MAX_TOTAL_ELEMENT_COUNT) {
+        break;
+      } else {
+        long firstKey = keySpace.getKey(slot, generation);
+        for (int offset = 0; offset < keySpace.getBucketSize(); offset++) {
+          operations.add(new MicroOperation.Read(firstKey + offset));
+        }
+        readCount += keySpace.getBucketSize();
       }
     }
-    return List.of(operations);
+    return List.copyOf(operations);
   }
 
-  /** Returns an append of a value that no other append to its key has, in any stream. */
-  public MicroOperation.Append generateAppend(RandomGenerator random, long invocationTotal) {
+  /**
+   * Returns an append to a live key of the first key space. No other append to that key has its
+   * value, in any stream.
+   */
+  public MicroOperation.Append generateAppend(RandomGenerator random, InvocationCounts counts) {
+    KeySpace keySpace = layout.getKeySpace(0);
     int slot = keySpace.chooseSlot(random);
-    return allocateAppend(slot, keySpace.getGeneration(slot, invocationTotal));
+    return allocateAppend(random, 0, slot, keySpace.getGeneration(slot, counts.getTotal(0)));
   }
 
   /**
@@ -72,29 +92,35 @@ public final class TransactionGenerator {
    */
   public synchronized MicroOperation.Append generateAppendTo(long key) {
     maxAppendCount++;
-    if (!KeySpace.isMarkerKey(key)) {
-      int slot = keySpace.findSlot(key);
-      generations[slot] = Math.max(generations[slot], keySpace.findGeneration(key));
-      appendCounts[slot] = maxAppendCount;
+    int keySpaceIndex = KeyRanges.findKeySpace(key);
+    if (keySpaceIndex != KeyRanges.NO_KEY_SPACE) {
+      KeySpace keySpace = layout.getKeySpace(keySpaceIndex);
+      int index = keySpace.findSlot(key) * keySpace.getBucketSize() + keySpace.findBucketIndex(key);
+      generations[keySpaceIndex][index] =
+          Math.max(generations[keySpaceIndex][index], keySpace.findGeneration(key));
+      appendCounts[keySpaceIndex][index] = maxAppendCount;
     }
     return new MicroOperation.Append(key, UniqueNumbers.encodeNumber(streamId, maxAppendCount));
   }
 
-  private MicroOperation generateRead(RandomGenerator random, long invocationTotal) {
-    int slot = keySpace.chooseSlot(random);
-    return new MicroOperation.Read(
-        keySpace.getKey(slot, keySpace.getGeneration(slot, invocationTotal)));
-  }
-
   /** A caller with an outdated total gets the newer generation: the older counter is gone. */
-  private synchronized MicroOperation.Append allocateAppend(int slot, long generation) {
-    if (generation > generations[slot]) {
-      generations[slot] = generation;
-      appendCounts[slot] = 0;
+  private MicroOperation.Append allocateAppend(
+      RandomGenerator random, int keySpaceIndex, int slot, long minGeneration) {
+    KeySpace keySpace = layout.getKeySpace(keySpaceIndex);
+    int offset = keySpace.getBucketSize() == 1 ? 0 : random.nextInt(keySpace.getBucketSize());
+    int index = slot * keySpace.getBucketSize() + offset;
+    long generation;
+    long count;
+    synchronized (this) {
+      if (minGeneration > generations[keySpaceIndex][index]) {
+        generations[keySpaceIndex][index] = minGeneration;
+        appendCounts[keySpaceIndex][index] = 0;
+      }
+      generation = generations[keySpaceIndex][index];
+      count = ++appendCounts[keySpaceIndex][index];
+      maxAppendCount = Math.max(maxAppendCount, count);
     }
-    maxAppendCount = Math.max(maxAppendCount, appendCounts[slot] + 1);
     return new MicroOperation.Append(
-        keySpace.getKey(slot, generations[slot]),
-        UniqueNumbers.encodeNumber(streamId, ++appendCounts[slot]));
+        keySpace.getKey(slot, generation) + offset, UniqueNumbers.encodeNumber(streamId, count));
   }
 }

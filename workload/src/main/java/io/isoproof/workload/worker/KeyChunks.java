@@ -6,8 +6,7 @@ import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.workload.KeySelection;
-import io.isoproof.workload.generator.KeySpace;
-import io.isoproof.workload.generator.RangeKeys;
+import io.isoproof.workload.generator.KeyLayout;
 import io.isoproof.workload.generator.SweepShare;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -18,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a {@link KeySelection} lazily into the units of work of a session. */
-record KeyChunks(KeySpace keySpace, int chunkSize, @Nullable ExpectedDigests digests) {
+record KeyChunks(KeyLayout layout, int chunkSize, @Nullable ExpectedDigests digests) {
   /**
    * Keys that one session reads.
    *
@@ -40,9 +39,9 @@ record KeyChunks(KeySpace keySpace, int chunkSize, @Nullable ExpectedDigests dig
   private Stream<Chunk> streamRecentChunks(KeySelection.Recent recent) {
     SweepShare share =
         new SweepShare(
-            keySpace,
-            recent.retiredTotal(),
-            recent.invocationTotal(),
+            layout,
+            recent.retiredCounts(),
+            recent.lastCounts(),
             recent.shareIndex(),
             recent.shareCount(),
             chunkSize);
@@ -59,8 +58,8 @@ record KeyChunks(KeySpace keySpace, int chunkSize, @Nullable ExpectedDigests dig
         older.ranges().stream()
             .flatMap(range -> Stream.ofNullable(digestsByRange.get(range)))
             .flatMap(digest -> digest.excludedKeys().stream())
-            .filter(key -> keySpace.hasRetired(key, older.retiredTotal()));
-    RangeKeys rangeKeys = new RangeKeys(keySpace, older.retiredTotal());
+            .filter(key -> layout.hasRetired(key, older.retiredCounts()));
+
     return Stream.concat(
         splitKeys(excludedKeys)
             .map(
@@ -70,16 +69,19 @@ record KeyChunks(KeySpace keySpace, int chunkSize, @Nullable ExpectedDigests dig
             .map(
                 range ->
                     createRangeChunk(
-                        rangeKeys, range, digestsByRange.get(range), expected.batchCounts())));
+                        layout.listRetiredKeys(range, older.retiredCounts()),
+                        range,
+                        digestsByRange.get(range),
+                        expected.batchCounts())));
   }
 
   private static Chunk createRangeChunk(
-      RangeKeys rangeKeys, int range, @Nullable ListDigest digest, Map<Integer, Long> batchCounts) {
+      LongList keys, int range, @Nullable ListDigest digest, Map<Integer, Long> batchCounts) {
     if (digest == null) {
-      return new Chunk(rangeKeys.listKeys(range), List.of(range), null);
+      return new Chunk(keys, List.of(range), null);
     }
     return new Chunk(
-        LongArrayList.toList(rangeKeys.listKeys(range).longStream().filter(digest::includesKey)),
+        LongArrayList.toList(keys.longStream().filter(digest::includesKey)),
         List.of(range),
         new ExpectedDigests(batchCounts, List.of(digest)));
   }

@@ -1,7 +1,6 @@
 package io.isoproof.workload.worker;
 
 import io.isoproof.workload.WorkloadOptions;
-import io.isoproof.workload.generator.KeySpace;
 
 /** The lookaheads from which a worker chooses. An explicit lookahead is a range of one. */
 record LookaheadRange(int minimum, int maximum) {
@@ -16,14 +15,15 @@ record LookaheadRange(int minimum, int maximum) {
         : options.lookahead();
   }
 
-  static LookaheadRange forWorkload(WorkloadOptions options, KeySpace keySpace, int workerCount) {
+  /** Returns the range for keys that live for {@code rotationPeriod} invocations on average. */
+  static LookaheadRange forWorkload(WorkloadOptions options, long rotationPeriod, int workerCount) {
     if (options.lookahead() != WorkloadOptions.ADAPTIVE_LOOKAHEAD) {
       return new LookaheadRange(options.lookahead(), options.lookahead());
     }
     return new LookaheadRange(
         MIN_ADAPTIVE_LOOKAHEAD,
         Math.clamp(
-            keySpace.getRotationPeriod() / workerCount / LOOKAHEADS_PER_KEY_LIFETIME,
+            rotationPeriod / workerCount / LOOKAHEADS_PER_KEY_LIFETIME,
             MIN_ADAPTIVE_LOOKAHEAD,
             WorkloadOptions.MAX_LOOKAHEAD));
   }

@@ -7,14 +7,17 @@ import io.isoproof.history.SweepKind;
 import io.isoproof.history.batch.BatchEncoder;
 import io.isoproof.history.batch.ClockSampler;
 import io.isoproof.history.batch.Completion;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.batch.Request;
 import io.isoproof.history.digest.DigestRecord;
+import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.WriterStatistics;
 import io.isoproof.workload.WorkerCounts;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,6 +65,10 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private final Queue<Runnable> pendingEvents = new ConcurrentLinkedQueue<>();
 
   private final AtomicBoolean flushRequested = new AtomicBoolean();
+
+  /** The open batch's invocations of the workload. */
+  private final LongArrayList countByKeySpace = new LongArrayList();
+
   private List<CountDownLatch> openBatchLatches = new ArrayList<>();
   private @Nullable Map<Integer, Long> lastDigestBatchCounts;
   private long completionCount;
@@ -69,7 +76,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private long lastProgressNanos = System.nanoTime();
   private volatile long recordedCompletionCount;
   private volatile long recordedBatchCount;
-  private volatile long invocationTotal;
+  private volatile InvocationCounts invocationCounts = InvocationCounts.ZERO;
   private volatile boolean workloadEnded;
   private volatile long recordingNanos;
   private volatile long requestedIntervalNanos;
@@ -92,9 +99,13 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
     return Math.floorDiv(nanos, 1_000);
   }
 
-  /** Returns the highest run-wide total of recorded invocations that a recorder reported. */
+  /** Returns the highest run-wide counts of recorded invocations that a recorder reported. */
+  InvocationCounts getInvocationCounts() {
+    return invocationCounts;
+  }
+
   long getInvocationTotal() {
-    return invocationTotal;
+    return invocationCounts.computeSum();
   }
 
   /** Returns a time within which most invocations are sent and acknowledged. */
@@ -219,11 +230,9 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   }
 
   @Override
-  public synchronized void onAcknowledged(long batchCount, long reportedTotal) {
+  public synchronized void onAcknowledged(long batchCount, InvocationCounts reportedCounts) {
     recordedBatchCount = batchCount;
-    if (reportedTotal > invocationTotal) {
-      invocationTotal = reportedTotal;
-    }
+    invocationCounts = reportedCounts;
     while (!sentBatches.isEmpty() && sentBatches.getFirst().sequence() < batchCount) {
       SentBatch batch = sentBatches.removeFirst();
       recordedCompletionCount = batch.completionCount();
@@ -309,8 +318,10 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   }
 
   private void sendBatch() {
-    int invocationCount = encoder.getInvocationCount();
-    long sequence = writer.append(encoder.finishBatch(), invocationCount);
+    InvocationCounts counts =
+        InvocationCounts.divideSum(encoder.getInvocationCount(), countByKeySpace);
+    countByKeySpace.clear();
+    long sequence = writer.append(encoder.finishBatch(), counts);
     sentBatches.add(new SentBatch(sequence, openBatchLatches, completionCount, System.nanoTime()));
     openBatchLatches = new ArrayList<>();
   }
@@ -319,6 +330,14 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
     fillRequest(invocation.operations, invocation.sweepKind, false);
     invocation.number = encoder.addInvocation(request);
     openBatchLatches.add(invocation.recorded);
+    int keySpaceIndex =
+        invocation.sweepKind == SweepKind.NONE
+            ? KeyRanges.findKeySpace(invocation.operations.getFirst().key())
+            : KeyRanges.NO_KEY_SPACE;
+    if (keySpaceIndex != KeyRanges.NO_KEY_SPACE) {
+      countByKeySpace.size(Math.max(countByKeySpace.size(), keySpaceIndex + 1));
+      countByKeySpace.set(keySpaceIndex, countByKeySpace.getLong(keySpaceIndex) + 1);
+    }
   }
 
   private void encodeCompletion(Invocation invocation, Completion completion) {

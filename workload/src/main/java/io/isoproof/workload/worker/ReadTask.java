@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.shape.Shape;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,12 +26,13 @@ final class ReadTask {
   static TaskResult readKeys(
       WorkerContext context, WorkerRequest.Read request, BooleanSupplier isCancelled)
       throws InterruptedException {
-    int chunkSize =
-        Math.clamp(
-            MAX_CHUNK_ELEMENT_COUNT / context.parameters.workload().appendsPerKey(),
-            1,
-            MAX_CHUNK_KEY_COUNT);
-    KeyChunks chunks = new KeyChunks(context.keySpace, chunkSize, request.digests());
+    int appendsPerKey =
+        context.parameters.workload().shapes().stream()
+            .mapToInt(Shape::estimateAppendsPerKey)
+            .max()
+            .orElseThrow();
+    int chunkSize = Math.clamp(MAX_CHUNK_ELEMENT_COUNT / appendsPerKey, 1, MAX_CHUNK_KEY_COUNT);
+    KeyChunks chunks = new KeyChunks(context.keyLayout, chunkSize, request.digests());
     List<ReadProgress> reads =
         request.reads().stream().map(read -> new ReadProgress(read, chunks)).toList();
     Map<Integer, NodeReader.Target> targets = new HashMap<>();

@@ -3,9 +3,14 @@ package io.isoproof.workload.worker;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
+import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.workload.WorkerParameters;
+import io.isoproof.workload.WorkerRequest;
+import io.isoproof.workload.generator.KeySpace;
 import io.isoproof.workload.generator.RetiredKeys;
+import io.isoproof.workload.generator.Rotation;
 import io.isoproof.workload.generator.TransactionGenerator;
+import io.isoproof.workload.shape.TransactionMix;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,7 +20,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** One worker's transaction loop. Owned by its virtual thread. */
 final class Worker {
@@ -32,8 +39,12 @@ final class Worker {
   private final BooleanSupplier isCancelled;
   private final RandomGenerator random;
   private final Pacer pacer;
-  private final RetiredKeys retiredKeys;
-  private final LookaheadRange lookaheadRange;
+  private final Supplier<TransactionMix> currentMix;
+
+  /** The index of this worker within its cluster. */
+  private final int workerIndex;
+
+  private final List<RetiredKeys> retiredKeysByKeySpace;
   private final LatencyEstimator transactionTime = new LatencyEstimator();
   private final ArrayDeque<Invocation> invocations = new ArrayDeque<>();
   private final Set<List<MicroOperation>> retirementReads =
@@ -43,44 +54,67 @@ final class Worker {
   private boolean hasCommittedSinceRead;
 
   private Worker(
-      WorkerContext context, Session session, long originNanos, BooleanSupplier isCancelled) {
+      WorkerContext context,
+      Session session,
+      Supplier<TransactionMix> currentMix,
+      long originNanos,
+      BooleanSupplier isCancelled) {
     this.context = context;
+    this.currentMix = currentMix;
     this.session = session;
     this.isCancelled = isCancelled;
     WorkerParameters parameters = context.parameters;
-    int totalWorkerCount = parameters.totalWorkerCount();
-    lookaheadRange =
-        LookaheadRange.forWorkload(parameters.workload(), context.keySpace, totalWorkerCount);
+    workerIndex = session.getWorkerIndex() - parameters.clusterShare().firstWorkerIndex();
     random = context.createRandom(session.getProcessId());
-    pacer = new Pacer(parameters.totalRate() / totalWorkerCount, random, originNanos);
-    long openInvocationCount = (long) totalWorkerCount * (lookaheadRange.maximum() + 1);
+    pacer = new Pacer(parameters.totalRate() / parameters.totalWorkerCount(), random, originNanos);
+    retiredKeysByKeySpace =
+        IntStream.range(0, context.keyLayout.countKeySpaces())
+            .mapToObj(this::createRetiredKeys)
+            .toList();
+  }
+
+  private RetiredKeys createRetiredKeys(int keySpaceIndex) {
+    KeySpace keySpace = context.keyLayout.getKeySpace(keySpaceIndex);
+    long openInvocationCount =
+        context.parameters.totalWorkerCount()
+            * (createLookaheadRange(keySpace.getRotationPeriod()).maximum() + 1L);
     long readDelay = 2 * openInvocationCount;
     // A predecessor has not read the keys that were not yet due, or whose reads it had only queued.
     // A key that no transaction has used makes the digest of its whole range differ.
-    long firstTotal = Math.max(0, context.log.getInvocationTotal() - 2 * readDelay);
-    retiredKeys =
-        new RetiredKeys(
-            context.keySpace,
-            session.getWorkerIndex() - parameters.clusterShare().firstWorkerIndex(),
-            parameters.clusterShare().workerCount(),
-            readDelay,
-            firstTotal);
+    long firstTotal = Math.max(0, getInvocationTotal(keySpaceIndex) - 2 * readDelay);
+    return new RetiredKeys(
+        keySpace,
+        workerIndex,
+        context.parameters.clusterShare().workerCount(),
+        readDelay,
+        firstTotal);
   }
 
-  /**
-   * Runs all the process's workers until {@code isCancelled}. They start {@code lag} behind their
-   * schedule.
-   */
-  static void runWorkers(WorkerContext context, Duration lag, BooleanSupplier isCancelled)
+  private LookaheadRange createLookaheadRange(long rotationPeriod) {
+    return LookaheadRange.forWorkload(
+        context.parameters.workload(), rotationPeriod, context.parameters.totalWorkerCount());
+  }
+
+  /** Runs all the process's workers until {@code isCancelled}. */
+  static void runWorkers(
+      WorkerContext context, WorkerRequest.Start start, BooleanSupplier isCancelled)
       throws InterruptedException {
-    long originNanos = System.nanoTime() - lag.toNanos();
-    // A replacement process must learn the invocation total before it chooses keys.
+    long originNanos = System.nanoTime() - Duration.ofMillis(start.lagMillis()).toNanos();
+    long originMillis =
+        start.durationMillis() == Long.MAX_VALUE
+            ? WorkerProcess.readClockMillis()
+            : start.originClockMillis();
+    Rotation rotation = new Rotation(context.parameters.workload(), context.parameters.seed());
+    Supplier<TransactionMix> currentMix =
+        () -> rotation.findTurn(WorkerProcess.readClockMillis() - originMillis).mix();
+    // A replacement process must learn the invocation counts before it chooses keys.
     context.log.awaitAllRecorded();
     SessionThreads.runSessions(
         context,
         context.parameters.workerCount(),
         isCancelled,
-        session -> new Worker(context, session, originNanos, isCancelled)::runTransactions);
+        session ->
+            new Worker(context, session, currentMix, originNanos, isCancelled)::runTransactions);
   }
 
   private void runTransactions() throws InterruptedException {
@@ -90,11 +124,13 @@ final class Worker {
         cancelInvocations();
         continue;
       }
+      TransactionMix mix = currentMix.get();
+      KeySpace keySpace = context.keyLayout.getKeySpace(mix.keySpaceIndex());
       int lookahead =
-          lookaheadRange.selectLookahead(
-              context.log.getRecordingNanos(), transactionTime.getMeanNanos());
+          createLookaheadRange(keySpace.getRotationPeriod(mix.liveKeyCount()))
+              .selectLookahead(context.log.getRecordingNanos(), transactionTime.getMeanNanos());
       while (invocations.size() <= lookahead) {
-        invocations.add(context.log.addInvocation(generateOperations(), SweepKind.NONE));
+        invocations.add(context.log.addInvocation(generateOperations(mix), SweepKind.NONE));
       }
       if (waitUntil(pacer.scheduleNextStart(System.nanoTime()))) {
         Invocation invocation = invocations.remove();
@@ -118,10 +154,12 @@ final class Worker {
     return outcome;
   }
 
-  private List<MicroOperation> generateOperations() {
-    long invocationTotal = context.log.getInvocationTotal();
+  private List<MicroOperation> generateOperations(TransactionMix mix) {
     if (++countSinceRetirementRead >= MIN_RETIREMENT_READ_PERIOD) {
-      LongList keys = retiredKeys.pollKeys(invocationTotal);
+      LongList keys =
+          retiredKeysByKeySpace
+              .get(mix.keySpaceIndex())
+              .pollKeys(getInvocationTotal(mix.keySpaceIndex()));
       if (!keys.isEmpty()) {
         countSinceRetirementRead = 0;
         List<MicroOperation> reads = TransactionGenerator.createReads(keys);
@@ -129,12 +167,19 @@ final class Worker {
         return reads;
       }
     }
-    return context.generator.generateOperations(random, invocationTotal);
+    return context.generator.generateOperations(
+        random, mix, workerIndex, context.log.getInvocationCounts());
+  }
+
+  private long getInvocationTotal(int keySpaceIndex) {
+    return context.log.getInvocationCounts().getTotal(keySpaceIndex);
   }
 
   /** A digest of the final sweep can stand only for a key that was read after its last append. */
   private void scheduleRereads(List<MicroOperation> operations, Outcome outcome) {
-    long invocationTotal = context.log.getInvocationTotal();
+    int keySpaceIndex = KeyRanges.findKeySpace(operations.getFirst().key());
+    RetiredKeys retiredKeys = retiredKeysByKeySpace.get(keySpaceIndex);
+    long invocationTotal = getInvocationTotal(keySpaceIndex);
     if (retirementReads.remove(operations)) {
       failedReadCount =
           outcome == Outcome.OK ? 0 : failedReadCount + (hasCommittedSinceRead ? 1 : 0);

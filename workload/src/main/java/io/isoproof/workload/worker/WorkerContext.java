@@ -11,7 +11,7 @@ import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
 import io.isoproof.workload.WorkerConfiguration;
 import io.isoproof.workload.WorkerParameters;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import io.isoproof.workload.generator.TransactionGenerator;
 import io.isoproof.workload.generator.UniqueNumbers;
 import java.time.Duration;
@@ -28,7 +28,7 @@ final class WorkerContext {
   final StampClock clock;
   final OperationLog log;
   final ActivityRecorder activity;
-  final KeySpace keySpace;
+  final KeyLayout keyLayout;
   final TransactionGenerator generator;
   final Watchdog watchdog;
   final WorkerMetrics metrics = new WorkerMetrics();
@@ -47,13 +47,13 @@ final class WorkerContext {
     timeout = Duration.ofMillis(parameters.workload().timeoutMillis());
     database = DatabaseHandles.openDatabase(plugin, cluster);
     redactor = new SecretRedactor(plugin, configuration.cluster());
-    keySpace =
-        new KeySpace(
+    keyLayout =
+        new KeyLayout(
             parameters.workload(),
             parameters.totalWorkerCount(),
             parameters.clusterShare().clusterIndex(),
             parameters.clusterShare().clusterCount());
-    generator = new TransactionGenerator(parameters.workload(), keySpace, parameters.streamId());
+    generator = new TransactionGenerator(keyLayout, parameters.streamId());
     watchdog = new Watchdog(timeout.multipliedBy(2));
     processCounts = new AtomicLongArray(parameters.workerCount());
   }
@@ -77,8 +77,8 @@ final class WorkerContext {
    * Counts {@code transaction} toward coverage, unless it is the marker or follows the workload.
    */
   void countTransaction(Transaction transaction, ActivityTracker.Result result) {
-    int shapeIndex = KeySpace.isMarkerKey(transaction.getOperations().getFirst().key()) ? -1 : 0;
-    if (shapeIndex >= 0) {
+    int shapeIndex = keyLayout.findShapeIndex(transaction.getOperations().getFirst().key());
+    if (shapeIndex != KeyLayout.NO_SHAPE) {
       activity.countTransaction(transaction, shapeIndex, result);
     }
   }

@@ -198,7 +198,7 @@ public final class WorkerProcess implements AutoCloseable {
             .name("marker")
             .daemon()
             .start(() -> commitMarker(start.markerKey(), isCancelled));
-    Worker.runWorkers(context, Duration.ofMillis(start.lagMillis()), isCancelled);
+    Worker.runWorkers(context, start, isCancelled);
     markerThread.join();
   }
 

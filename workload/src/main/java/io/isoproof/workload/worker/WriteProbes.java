@@ -29,7 +29,7 @@ final class WriteProbes {
         context.createRandom(context.allocateProcessId(context.parameters.firstWorkerIndex()));
     repeatAppend(
         context,
-        () -> context.generator.generateAppend(random, context.log.getInvocationTotal()),
+        () -> context.generator.generateAppend(random, context.log.getInvocationCounts()),
         isCancelled);
   }
 

@@ -7,7 +7,6 @@ import io.isoproof.api.Node;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.transport.Json;
-import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
@@ -17,6 +16,8 @@ import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.shape.FixedShape;
+import io.isoproof.workload.shape.KeyDistribution;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,10 @@ class ConfirmingAppendTest {
 
   private WorkerProcess startProcess() {
     WorkloadOptions options =
-        new WorkloadOptions(1, 4, 0.1, 8, KeyDistribution.UNIFORM, 0, 4, 2, 20_000);
+        new WorkloadOptions(
+            List.of(FixedShape.createCustom(1, 4, 0.1, 8, KeyDistribution.UNIFORM, 0, 4)),
+            2,
+            20_000);
     FakeStreamWriter writer = new FakeStreamWriter();
     return new WorkerProcess(
         new WorkerConfiguration(

@@ -6,6 +6,7 @@ import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchDecoder;
 import io.isoproof.history.batch.BatchVisitor;
 import io.isoproof.history.batch.Completion;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.batch.Request;
 import io.isoproof.history.digest.DigestRecord;
 import io.isoproof.recorder.StreamWriter;
@@ -34,19 +35,23 @@ final class FakeStreamWriter implements StreamWriter, BatchVisitor {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
   private long batchCount;
   Listener listener;
+  volatile InvocationCounts counts = InvocationCounts.ZERO;
 
   List<Completion> getCompletions() {
     return List.copyOf(completions);
   }
 
   @Override
-  public long append(byte[] payload, int batchInvocationCount) {
+  public long append(byte[] payload, InvocationCounts batchCounts) {
     long sequence = batchCount++;
     executor.execute(
         () -> {
           majority.acquireUninterruptibly();
           new BatchDecoder().decodeBatch(new Batch(0, sequence, payload), this);
-          listener.onAcknowledged(sequence + 1, invocationCount.get());
+          counts = counts.addCounts(batchCounts);
+          listener.onAcknowledged(
+              sequence + 1,
+              InvocationCounts.divideSum(invocationCount.get(), counts.countByKeySpace()));
           majority.release();
         });
     return sequence;

@@ -3,7 +3,7 @@ package io.isoproof.workload.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.workload.WorkloadOptions;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +48,7 @@ final class LookaheadRangeTest {
   }
 
   private static LookaheadRange createRange(WorkloadOptions options) {
-    return LookaheadRange.forWorkload(options, new KeySpace(options, 400), 400);
+    return LookaheadRange.forWorkload(
+        options, new KeyLayout(options, 400).getKeySpace(0).getRotationPeriod(), 400);
   }
 }

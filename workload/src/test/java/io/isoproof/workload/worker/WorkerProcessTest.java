@@ -11,13 +11,14 @@ import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.batch.Completion;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.DigestRecord;
 import io.isoproof.history.digest.ExpectedDigests;
+import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListSum;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
-import io.isoproof.workload.KeyDistribution;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
@@ -28,7 +29,9 @@ import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.WorkloadOptions;
-import io.isoproof.workload.generator.KeySpace;
+import io.isoproof.workload.generator.KeyLayout;
+import io.isoproof.workload.shape.FixedShape;
+import io.isoproof.workload.shape.KeyDistribution;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -44,7 +47,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +58,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WorkerProcessTest {
   private static final int WORKER_COUNT = 4;
   private static final int LIVE_KEY_COUNT = 200;
-  private static final long MARKER_KEY = KeySpace.computeMarkerKey(0, "run");
+  private static final long FIRST_KEY = KeyRanges.getFirstKeyOfKeySpace(0);
+  private static final int FIRST_RANGE = KeyRanges.findRange(FIRST_KEY);
+  private static final long MARKER_KEY = KeyLayout.computeMarkerKey(0, "run");
   private static final List<Node> NODES =
       List.of(new Node(0, "n1", "127.0.0.1", 1), new Node(1, "n2", "127.0.0.1", 2));
 
@@ -66,6 +70,7 @@ class WorkerProcessTest {
   private volatile WorkerStatus lastStatus;
   private volatile TaskResult lastResult;
   private WorkerProcess process;
+  private KeyLayout keyLayout;
   private long lastTaskId;
   private ExpectedDigests expectedDigests;
   private Map<Long, List<Long>> storedLists;
@@ -251,7 +256,11 @@ class WorkerProcessTest {
     AtomicLong readOnlyCount = new AtomicLong();
     plugin.interceptor = transaction -> readOnlyCount.addAndGet(transaction.isReadOnly() ? 1 : 0);
     startWorkload(
-        new WorkloadOptions(40, 40, 0, 200, KeyDistribution.UNIFORM, 0, 4, 0, 200), 2_000);
+        new WorkloadOptions(
+            List.of(FixedShape.createCustom(40, 40, 0, 200, KeyDistribution.UNIFORM, 0, 4)),
+            0,
+            200),
+        2_000);
     exitProcess();
 
     assertThat(readOnlyCount.get()).isBetween(1L, plugin.transactionCount.get() / 8);
@@ -293,7 +302,7 @@ class WorkerProcessTest {
     runProbe();
     CompletableFuture<Boolean> release = hangOneCall(method);
 
-    TaskResult result = runSweep(writer.invocationCount.get());
+    TaskResult result = runSweep(getInvocationCounts());
 
     assertThat(release.getNumberOfDependents()).isEqualTo(1);
     assertThat(result.reads()).extracting(ReadResult::status).containsOnly(Status.ROUTED);
@@ -312,7 +321,7 @@ class WorkerProcessTest {
                 .getOperations()
                 .forEach(read -> readCounts.merge(read.key(), 1, Integer::sum));
 
-    TaskResult result = runSweep(writer.invocationCount.get());
+    TaskResult result = runSweep(getInvocationCounts());
 
     assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
     assertThat(readCounts.values())
@@ -336,7 +345,7 @@ class WorkerProcessTest {
           }
         };
 
-    TaskResult result = runSweep(writer.invocationCount.get());
+    TaskResult result = runSweep(getInvocationCounts());
 
     assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
     Status completeStatus = pinsReads ? Status.ANSWERED : Status.ROUTED;
@@ -415,11 +424,12 @@ class WorkerProcessTest {
   void onlyUnpinnedReadsOfRecentKeysTakePartInCycles() throws Exception {
     startWorkload(2, 1_000);
     runProbe();
-    long total = writer.invocationCount.get();
+    InvocationCounts total = getInvocationCounts();
 
     assertThat(readKinds(new KeySelection.Recent(total, total, 0, 1)))
         .containsOnly(SweepKind.ROUTED);
-    assertThat(readKinds(new KeySelection.Older(total, List.of(0)))).containsOnly(SweepKind.PINNED);
+    assertThat(readKinds(new KeySelection.Older(total, List.of(FIRST_RANGE))))
+        .containsOnly(SweepKind.PINNED);
     assertThat(readKinds(new KeySelection.Marker(MARKER_KEY))).containsOnly(SweepKind.PINNED);
   }
 
@@ -466,7 +476,7 @@ class WorkerProcessTest {
         };
     startWorkload(2, 1_000);
     runProbe();
-    runSweep(0);
+    runSweep(InvocationCounts.ZERO);
 
     assertThat(plugin.getKeysWithUnreadAppend()).isEmpty();
   }
@@ -484,12 +494,16 @@ class WorkerProcessTest {
   private void startWorkload(int lookahead, int transactionCount) throws InterruptedException {
     startWorkload(
         new WorkloadOptions(
-            1, 4, 0.1, LIVE_KEY_COUNT, KeyDistribution.UNIFORM, 0, 4, lookahead, 200),
+            List.of(
+                FixedShape.createCustom(1, 4, 0.1, LIVE_KEY_COUNT, KeyDistribution.UNIFORM, 0, 4)),
+            lookahead,
+            200),
         transactionCount);
   }
 
   private void startWorkload(WorkloadOptions options, int transactionCount)
       throws InterruptedException {
+    keyLayout = new KeyLayout(options, WORKER_COUNT);
     Cluster cluster = new Cluster("run", NODES, Map.of("password", "s3cret"));
     WorkerConfiguration configuration =
         new WorkerConfiguration(
@@ -529,15 +543,19 @@ class WorkerProcessTest {
     return release;
   }
 
+  private InvocationCounts getInvocationCounts() {
+    return InvocationCounts.of(writer.invocationCount.get());
+  }
+
   private void runProbe() throws InterruptedException {
     runTask(taskId -> new WorkerRequest.AppendAndRead(taskId, List.of()));
   }
 
   /** Reads the recent keys on both nodes, and then the older ones on the second. */
-  private TaskResult runSweep(long retiredTotal) throws InterruptedException {
-    KeySelection recent = new KeySelection.Recent(retiredTotal, writer.invocationCount.get(), 0, 1);
+  private TaskResult runSweep(InvocationCounts retiredCounts) throws InterruptedException {
+    KeySelection recent = new KeySelection.Recent(retiredCounts, getInvocationCounts(), 0, 1);
     KeySelection older =
-        new KeySelection.Older(retiredTotal, IntStream.range(0, 64).boxed().toList());
+        new KeySelection.Older(retiredCounts, keyLayout.listRetiredRanges(retiredCounts));
     return runTask(
         taskId ->
             new WorkerRequest.Read(
@@ -571,23 +589,28 @@ class WorkerProcessTest {
         .collect(Collectors.toMap(read -> read.key(), read -> read.values()));
   }
 
-  /** Runs a workload, returns its range 0, and expects the right digest, which excludes key 7. */
+  /**
+   * Runs a workload, returns its first range, and expects the right digest without the eighth key.
+   */
   private KeySelection.Older prepareDigest() throws InterruptedException {
     startWorkload(2, 5_000);
     runProbe();
-    long total = writer.invocationCount.get();
-    readKeys(0, new KeySelection.Older(total, List.of(0)));
+    // The workload has written only the first keys of the range.
+    InvocationCounts total = InvocationCounts.of(1_000_000);
+    readKeys(0, new KeySelection.Older(total, List.of(FIRST_RANGE)));
     storedLists = getRecordedLists();
-    assertThat(storedLists).hasSize(1_024);
+    assertThat(storedLists).hasSize(2_000);
     ListSum sum = new ListSum();
     storedLists.forEach(
         (key, values) -> {
-          if (key != 7) {
+          if (key != FIRST_KEY + 7) {
             sum.addList(key, new LongArrayList(values).toLongArray());
           }
         });
-    expectedDigests = new ExpectedDigests(Map.of(0, 5L), List.of(sum.createDigest(0, List.of(7L))));
-    return new KeySelection.Older(total, List.of(0));
+    expectedDigests =
+        new ExpectedDigests(
+            Map.of(0, 5L), List.of(sum.createDigest(FIRST_KEY, List.of(FIRST_KEY + 7))));
+    return new KeySelection.Older(total, List.of(FIRST_RANGE));
   }
 
   private TaskResult runTask(LongFunction<WorkerRequest> request) throws InterruptedException {
@@ -616,8 +639,8 @@ class WorkerProcessTest {
 
     ReadResult result = readKeys(1, range);
 
-    assertThat(result.keyCount()).isEqualTo(1_024);
-    assertThat(getRecordedLists()).containsOnlyKeys(7L);
+    assertThat(result.keyCount()).isEqualTo(2_000);
+    assertThat(getRecordedLists()).containsOnlyKeys(FIRST_KEY + 7);
     RecordedTransaction transaction =
         writer.transactions.stream()
             .filter(recorded -> recorded.microOperations().isEmpty())
@@ -634,12 +657,12 @@ class WorkerProcessTest {
   void listThatIsWrongOnlyOnceIsRecorded() throws Exception {
     plugin.pinsReads = true;
     KeySelection.Older range = prepareDigest();
-    plugin.onceCorruptKey.set(1_020);
+    plugin.onceCorruptKey.set(FIRST_KEY + 1_020);
 
     assertThat(readKeys(0, range).status()).isEqualTo(Status.ANSWERED);
 
     assertThat(writer.digests).isEmpty();
-    assertThat(getRecordedLists()).hasSize(1_024).containsEntry(1_020L, List.of(-1L));
+    assertThat(getRecordedLists()).hasSize(2_000).containsEntry(FIRST_KEY + 1_020, List.of(-1L));
     assertThat(writer.endedInvocations.stream().sorted().toList())
         .isEqualTo(LongStream.range(0, writer.invocationCount.get()).boxed().toList());
   }
@@ -647,10 +670,10 @@ class WorkerProcessTest {
   @Test
   void listsAreRecordedIfTheNodeFailsWithinTheRange() throws Exception {
     KeySelection.Older range = prepareDigest();
-    plugin.onceCorruptKey.set(3);
+    plugin.onceCorruptKey.set(FIRST_KEY + 3);
     plugin.interceptor =
         transaction -> {
-          if (transaction.getOperations().getLast().key() > 1_000) {
+          if (transaction.getOperations().getLast().key() > FIRST_KEY + 1_000) {
             throw new ConnectException();
           }
         };
@@ -658,9 +681,9 @@ class WorkerProcessTest {
     ReadResult result = readKeys(0, range);
 
     assertThat(result.status()).isEqualTo(Status.UNANSWERED);
-    assertThat(result.unreadRanges()).containsExactly(0);
+    assertThat(result.unreadRanges()).containsExactly(FIRST_RANGE);
     assertThat(writer.digests).isEmpty();
-    assertThat(getRecordedLists()).hasSize(1_001).containsEntry(3L, List.of(-1L));
+    assertThat(getRecordedLists()).hasSize(1_001).containsEntry(FIRST_KEY + 3, List.of(-1L));
   }
 
   @Test
@@ -679,7 +702,7 @@ class WorkerProcessTest {
     KeySelection.Older range = prepareDigest();
     plugin.interceptor =
         transaction -> {
-          if (transaction.getOperations().getFirst().key() > 1_000) {
+          if (transaction.getOperations().getFirst().key() > FIRST_KEY + 1_000) {
             transaction.setNode(NODES.getLast());
           }
         };
@@ -687,7 +710,7 @@ class WorkerProcessTest {
     ReadResult result = readKeys(0, range);
 
     assertThat(result.status()).isEqualTo(Status.ROUTED);
-    assertThat(result.routedKeyCount()).isEqualTo(23);
+    assertThat(result.routedKeyCount()).isEqualTo(999);
     assertThat(writer.digests).isEmpty();
     assertThat(getRecordedLists()).isEqualTo(storedLists);
   }
@@ -696,9 +719,12 @@ class WorkerProcessTest {
   void successorReadsAKeyThatRetiredJustBeforeItsStart() throws Exception {
     // Without other reads, each one is a retirement read.
     var options =
-        new WorkloadOptions(1, 4, 0, LIVE_KEY_COUNT, KeyDistribution.UNIFORM, 0, 4, 2, 200);
-    KeySpace keySpace = new KeySpace(options, WORKER_COUNT);
-    while (!keySpace.hasRetired(0, writer.invocationCount.get())) {
+        new WorkloadOptions(
+            List.of(
+                FixedShape.createCustom(1, 4, 0, LIVE_KEY_COUNT, KeyDistribution.UNIFORM, 0, 4)),
+            2,
+            200);
+    while (!new KeyLayout(options, WORKER_COUNT).hasRetired(FIRST_KEY, getInvocationCounts())) {
       writer.invocationCount.incrementAndGet();
     }
     Set<Long> readKeys = ConcurrentHashMap.newKeySet();
@@ -710,8 +736,8 @@ class WorkerProcessTest {
 
     startWorkload(options, 1);
 
-    waitUntil(() -> readKeys.contains(0L));
-    assertThat(readKeys).contains(0L);
+    waitUntil(() -> readKeys.contains(FIRST_KEY));
+    assertThat(readKeys).contains(FIRST_KEY);
   }
 
   @Test
@@ -722,16 +748,21 @@ class WorkerProcessTest {
           for (MicroOperation operation : transaction.getOperations()) {
             if (operation instanceof MicroOperation.Read
                 && readCounts.merge(operation.key(), 1, Integer::sum) == 1
-                && operation.key() == 0) {
-              throw new IOException("the first read of key 0 fails");
+                && operation.key() == FIRST_KEY) {
+              throw new IOException("the first read of the first key fails");
             }
           }
         };
     // Without other reads, each one is a retirement read.
     startWorkload(
-        new WorkloadOptions(1, 4, 0, LIVE_KEY_COUNT, KeyDistribution.UNIFORM, 0, 4, 2, 200), 1);
+        new WorkloadOptions(
+            List.of(
+                FixedShape.createCustom(1, 4, 0, LIVE_KEY_COUNT, KeyDistribution.UNIFORM, 0, 4)),
+            2,
+            200),
+        1);
 
-    waitUntil(() -> readCounts.getOrDefault(0L, 0) >= 2);
-    assertThat(readCounts.get(0L)).isGreaterThanOrEqualTo(2);
+    waitUntil(() -> readCounts.getOrDefault(FIRST_KEY, 0) >= 2);
+    assertThat(readCounts.get(FIRST_KEY)).isGreaterThanOrEqualTo(2);
   }
 }

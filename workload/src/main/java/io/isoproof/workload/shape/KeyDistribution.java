@@ -1,4 +1,4 @@
-package io.isoproof.workload;
+package io.isoproof.workload.shape;
 
 /** How micro-operations choose among the live keys. */
 public enum KeyDistribution {

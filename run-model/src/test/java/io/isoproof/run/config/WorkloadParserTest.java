@@ -1,0 +1,101 @@
+package io.isoproof.run.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.isoproof.transport.Json;
+import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.shape.FixedShape;
+import io.isoproof.workload.shape.KeyDistribution;
+import io.isoproof.workload.shape.RandomShape;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WorkloadParserTest {
+  private static final FixedShape CUSTOM_STANDARD =
+      FixedShape.createCustom(1, 4, 0.5, 800, KeyDistribution.ZIPF, 0.8, 32);
+
+  private static WorkloadOptions parseOptions(String section) {
+    TestFileParser parser = new TestFileParser();
+    parser.addOverride("--set", "workload", section);
+    return parser.parseTestFile(null).configuration().workload().options();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "min-operations: 1",
+        "max-operations: 4",
+        "read-fraction: 0.5",
+        "live-keys: 800",
+        "key-distribution: zipf",
+        "key-skew: 0.8",
+        "appends-per-key: 32"
+      })
+  void anyShapeKeyGivesOneShapeWithTheStandardDefaults(String entry) {
+    assertThat(parseOptions("{" + entry + "}")).isEqualTo(WorkloadOptions.of(CUSTOM_STANDARD));
+  }
+
+  @Test
+  void listNamesBuiltInShapesAndDefinesOthers() {
+    assertThat(
+            parseOptions(
+                    "{shapes: [Hot, {name: random}, {name: Wide, min-operations: 9, group-size: 4, bucket-size: 8}]}")
+                .shapes())
+        .containsExactly(
+            FixedShape.HOT,
+            new RandomShape(),
+            new FixedShape("wide", 9, 9, 0.5, 96, KeyDistribution.ZIPF, 0.8, 32, 4, 8));
+    assertThat(parseOptions("{workers: 8, shapes: standard}"))
+        .isEqualTo(WorkloadOptions.createStandard(8));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          shapes: [hot], live-keys: 4                         | live-keys: cannot be combined with 'shapes'
+          shapes: []                                          | expected 1 to 16 shapes, not 0
+          shapes: [obsever]                                   | observer
+          shapes: [hot, HOT]                                  | duplicate shape 'hot'
+          shapes: [{live-keys: 4}]                            | the key 'name' is missing
+          shapes: [{name: a b}]                               | expected up to 32 letters
+          shapes: [{name: hot, live-keys: 2}]                 | 'hot' is a built-in shape
+          shapes: [{name: a, rate: 2}]                        | unknown key 'rate'
+          shapes: [hot, {name: a, read-fraction: 1}]          | above 0 and below 1
+          shapes: [{name: a, live-keys: 10, bucket-size: 4}]  | a multiple of bucket-size
+          shapes: [{name: a, live-keys: 1e6, group-size: 1}]  | 32 groups of 1000000 keys exceed
+          group-size: 4                                       | unknown key 'group-size'
+          """)
+  void refusesAnInvalidShape(String entries, String expectedMessage) {
+    assertThatThrownBy(() -> parseOptions("{" + entries + "}"))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void storedOptionsKeepEveryShape() throws IOException {
+    WorkloadOptions options = parseOptions("{shapes: [standard, hot, observer, random]}");
+
+    assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(options), WorkloadOptions.class))
+        .isEqualTo(options);
+  }
+
+  @Test
+  void storedOptionsOfAnEarlierReleaseAreOneShape() throws IOException {
+    String json =
+        """
+        {"minOperationCount": 1, "maxOperationCount": 4, "readFraction": 0.5, "liveKeyCount": 800,
+         "keyDistribution": "ZIPF", "keySkew": 0.8, "appendsPerKey": 32, "lookahead": -1,
+         "timeoutMillis": 2000}
+        """;
+
+    assertThat(Json.MAPPER.readValue(json, WorkloadOptions.class))
+        .isEqualTo(WorkloadOptions.of(CUSTOM_STANDARD));
+  }
+}

@@ -1,0 +1,65 @@
+package io.isoproof.workload.generator;
+
+import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.shape.Shape;
+import io.isoproof.workload.shape.TransactionMix;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Divides the time since the workload began into the turns of its shapes. The turns depend only on
+ * the seed, so all processes of a run agree on them, and so does a replay. Thread-safe.
+ *
+ * <p>Each round has one turn of every shape. The order and the lengths are random, so no periodic
+ * fault coincides with one shape (journal/workload-shapes.md).
+ */
+public final class Rotation {
+  private static final long MIN_TURN_MILLIS = 1_000;
+  private static final long MAX_TURN_MILLIS = 3_000;
+
+  /** Makes the turns independent of the faults and the transactions, which use the same seed. */
+  private static final long SEED_MASK = 0x5348_4150_4553L;
+
+  /** The transactions of {@code shape} until {@code endMillis}, exclusive. */
+  public record Turn(Shape shape, TransactionMix mix, long endMillis) {}
+
+  private final WorkloadOptions options;
+  private final SplittableRandom random;
+  private final List<Shape> remainingShapes = new ArrayList<>();
+  private volatile Turn turn;
+
+  public Rotation(WorkloadOptions options, long seed) {
+    this.options = options;
+    random = new SplittableRandom(seed ^ SEED_MASK);
+    turn = drawTurn(0);
+  }
+
+  /** Returns the turn at {@code workloadMillis}, or at the latest time of an earlier call. */
+  public Turn findTurn(long workloadMillis) {
+    Turn current = turn;
+    return workloadMillis < current.endMillis() ? current : advanceTurn(workloadMillis);
+  }
+
+  private synchronized Turn advanceTurn(long workloadMillis) {
+    Turn next = turn;
+    while (next.endMillis() <= workloadMillis) {
+      next = drawTurn(next.endMillis());
+    }
+    turn = next;
+    return next;
+  }
+
+  private Turn drawTurn(long startMillis) {
+    if (remainingShapes.isEmpty()) {
+      remainingShapes.addAll(options.shapes());
+      Collections.shuffle(remainingShapes, random);
+    }
+    Shape shape = remainingShapes.removeLast();
+    return new Turn(
+        shape,
+        shape.drawMix(random, options.listShapesByKeySpace().indexOf(shape)),
+        startMillis + random.nextLong(MIN_TURN_MILLIS, MAX_TURN_MILLIS + 1));
+  }
+}
