@@ -9,6 +9,7 @@ import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -102,16 +103,41 @@ final class ClockOffsets {
 
   synchronized String removeOffset(long faultId, String name) throws IOException {
     Path file = directory.resolve(name);
-    if (!Files.exists(file)) {
+    if (!Files.exists(file) && !getOffsets(name).containsKey(faultId)) {
       return "not offset by this fault";
     }
     getOffsets(name).remove(faultId);
-    long remainingMillis = getOffsets(name).values().stream().reduce(0L, (_, later) -> later);
+    long remainingMillis = getLatestOffset(name);
     // Overwriting needs no free disk space, and all offsets have the same length.
     try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
       output.write(formatOffset(remainingMillis));
     }
     return confirmOffset(name, List.of(), remainingMillis);
+  }
+
+  private long getLatestOffset(String name) {
+    return getOffsets(name).values().stream().reduce(0L, (_, later) -> later);
+  }
+
+  /** Describes why the {@code servers} of node {@code name} no longer read its latest offset. */
+  synchronized Optional<String> findLostOffset(String name, List<ProcessEntry> servers) {
+    try {
+      Path file = directory.resolve(name);
+      if (!Arrays.equals(Files.readAllBytes(file), formatOffset(getLatestOffset(name)))) {
+        return Optional.of("another program changed the offset file of " + name);
+      }
+      String libraryName = ClockLibrary.obtainLibrary(directory).getFileName().toString();
+      // An exiting process has no mapping at all.
+      return servers.stream()
+          .filter(server -> !server.hasMappedFile(libraryName) && server.hasMappedFile("/"))
+          .findFirst()
+          .map(
+              server ->
+                  "%s was started again without %s, as process %d"
+                      .formatted(name, libraryName, server.pid()));
+    } catch (IOException _) {
+      return Optional.empty(); // Without the file, the library keeps its last offset.
+    }
   }
 
   String formatUndoCommand(String name) {

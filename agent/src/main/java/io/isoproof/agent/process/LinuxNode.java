@@ -331,6 +331,21 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   }
 
   @Override
+  public Optional<String> findRestartedServer() {
+    return portOwners
+        .findOutsideServer(getProcesses())
+        .map(
+            server ->
+                "another program started %s again, as process %d".formatted(name, server.pid()));
+  }
+
+  @Override
+  public Optional<String> findLostClockOffset() {
+    return getClockOffsets()
+        .findLostOffset(name, isAlive() ? portOwners.findServers(getProcesses()) : List.of());
+  }
+
+  @Override
   public boolean hasPipes() {
     return false;
   }

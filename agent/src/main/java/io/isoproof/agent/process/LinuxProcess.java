@@ -123,6 +123,14 @@ abstract sealed class LinuxProcess implements ProcessControl permits HarnessProc
   }
 
   @Override
+  public Optional<String> findResumedProcess() {
+    return getProcesses().findMembers().stream()
+        .filter(member -> !member.isSuspended())
+        .findFirst()
+        .map(member -> "process %d of %s was no longer suspended".formatted(member.pid(), name));
+  }
+
+  @Override
   public String removeClockOffset(long faultId) throws IOException {
     return getClockOffsets().removeOffset(faultId, name);
   }

@@ -64,6 +64,11 @@ final class PortOwners {
         .findFirst();
   }
 
+  /** As {@link #findForeignOwner}, but fast while nothing listens in the agent's namespace. */
+  Optional<ProcessEntry> findOutsideServer(NodeTree tree) {
+    return isPortInUse() ? findForeignOwner(tree) : Optional.empty();
+  }
+
   /** Fails unless {@code tree} has a server, or is starting one as an earlier launch did. */
   synchronized void confirmServer(NodeTree tree) throws IOException {
     if (!findServers(tree).isEmpty()) {
@@ -86,8 +91,11 @@ final class PortOwners {
 
   /** A service manager's child is outside {@code tree}, in the agent's network namespace. */
   boolean mayHaveServer(NodeTree tree) {
-    return !findServers(tree).isEmpty()
-        || !findPortSockets(ProcessHandle.current().pid()).linkTargets().isEmpty();
+    return !findServers(tree).isEmpty() || isPortInUse();
+  }
+
+  private boolean isPortInUse() {
+    return !findPortSockets(ProcessHandle.current().pid()).linkTargets().isEmpty();
   }
 
   private ListeningSockets findPortSockets(long namespacePid) {

@@ -45,7 +45,7 @@ record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
   public Optional<String> findLostEffect(long faultId, Fault fault) {
     Optional<String> cause =
         switch (fault) {
-          case ProcessFault _ -> Optional.empty();
+          case ProcessFault processFault -> processFaults.findLostEffect(faultId, processFault);
           case NetworkFault _ -> network.findLostEffect(faultId);
         };
     cause.ifPresent(text -> LOGGER.info("Fault {} has no effect any more: {}", faultId, text));

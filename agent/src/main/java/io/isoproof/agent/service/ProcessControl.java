@@ -6,6 +6,7 @@ import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +131,21 @@ public interface ProcessControl {
   int suspendProcess() throws IOException;
 
   void resumeProcess() throws IOException;
+
+  /** Describes a process that runs although {@link #suspendProcess} has suspended it. */
+  default Optional<String> findResumedProcess() {
+    return Optional.empty();
+  }
+
+  /** Describes a server that an outside manager has started on the port of a node that is down. */
+  default Optional<String> findRestartedServer() {
+    return Optional.empty();
+  }
+
+  /** Describes why a node no longer has the offset of the latest {@link #applyClockOffset}. */
+  default Optional<String> findLostClockOffset() {
+    return Optional.empty();
+  }
 
   /** Shifts the wall clock of a node, and returns the evidence. */
   String applyClockOffset(long faultId, long offsetMillis) throws IOException;

@@ -4,12 +4,17 @@ import static java.util.stream.Collectors.joining;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
+import io.isoproof.agent.fault.FaultActuator;
 import io.isoproof.agent.fault.FaultActuator.Effect;
 import io.isoproof.agent.protocol.ProcessStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -25,6 +30,10 @@ final class ProcessFaults {
   private static final long MAX_TOLERATED_WAIT_MILLIS = 1_000;
 
   private final Set<Long> endedFaultIds = ConcurrentHashMap.newKeySet();
+
+  /** The targets on which each applied fault had its effect. */
+  private final Map<Long, Queue<SupervisedProcess>> affectedByFaultId = new ConcurrentHashMap<>();
+
   private final ProcessSupervisor supervisor;
   private final AgentHost host;
   private final RunHost runHost;
@@ -63,8 +72,16 @@ final class ProcessFaults {
    * @param onInjected is run for each target that was told to exit, before the wait for its exit
    */
   Effect applyFault(long faultId, ProcessFault fault, Runnable onInjected) throws IOException {
+    Queue<SupervisedProcess> affected = new ConcurrentLinkedQueue<>();
+    affectedByFaultId.put(faultId, affected);
     List<Outcome> outcomes =
-        runOnTargets(fault, process -> applyToProcess(faultId, fault, process, onInjected));
+        runOnTargets(
+            fault,
+            process -> {
+              String evidence = applyToProcess(faultId, fault, process, onInjected);
+              affected.add(process);
+              return evidence;
+            });
     if (fault instanceof Fault.Crash
         && fault.processNames().contains(ProcessStatus.AGENT_PROCESS_NAME)) {
       runHost.killAgent(); // The agent's own supervisor restarts it.
@@ -109,8 +126,17 @@ final class ProcessFaults {
     }
   }
 
+  /** See {@link FaultActuator#findLostEffect}. */
+  Optional<String> findLostEffect(long faultId, ProcessFault fault) {
+    return Stream.ofNullable(affectedByFaultId.get(faultId))
+        .flatMap(Queue::stream)
+        .flatMap(process -> ProcessFaultWatch.findLostEffect(faultId, fault, process).stream())
+        .findFirst();
+  }
+
   /** Returns the evidence for each target, and fails if any target may still be affected. */
   String undoFault(long faultId, ProcessFault fault) throws IOException {
+    affectedByFaultId.remove(faultId);
     List<Outcome> outcomes =
         runOnTargets(
             fault,
