@@ -43,6 +43,11 @@ record AnomalyPolicy(
         forbidden, options.allModels() ? EnumSet.allOf(AnomalyType.class) : forbidden, byModel);
   }
 
+  /** Returns the policy of the overall verdict alone. */
+  AnomalyPolicy withoutOtherModels() {
+    return new AnomalyPolicy(forbiddenTypes, forbiddenTypes, Map.of());
+  }
+
   /** Returns the types that the extra types of {@code options} forbid under any model. */
   static Set<AnomalyType> listExtraTypes(CheckOptions options) {
     Set<AnomalyType> types = listForbiddenTypes(List.of(), options);
@@ -113,14 +118,7 @@ record AnomalyPolicy(
 
   /** Returns whether a verdict can depend on {@code type} alone. */
   boolean isWidestForbiddenType(AnomalyType type) {
-    return hasVerdict(types -> isWidestType(type, types));
-  }
-
-  /** Returns the forbidden cycle types that no other forbidden type includes. */
-  List<AnomalyType> listWidestCycleTypes() {
-    return forbiddenTypes.stream()
-        .filter(type -> type.isCycle() && isWidestType(type, forbiddenTypes))
-        .toList();
+    return hasVerdict(types -> CycleTypes.isWidestType(type, types));
   }
 
   /** Returns the cycle types that can change a verdict which none of {@code proofs} decides. */
@@ -136,12 +134,5 @@ record AnomalyPolicy(
   /** Tests the forbidden types of the overall verdict and of each model's. */
   private boolean hasVerdict(Predicate<Set<AnomalyType>> filter) {
     return filter.test(forbiddenTypes) || forbiddenTypesByModel.values().stream().anyMatch(filter);
-  }
-
-  static boolean isWidestType(AnomalyType type, Set<AnomalyType> types) {
-    return types.contains(type)
-        && types.stream()
-            .noneMatch(
-                wider -> wider != type && CycleTypes.listIncludedTypes(wider).contains(type));
   }
 }

@@ -10,6 +10,7 @@ import io.isoproof.checker.search.AppendOrderSearch.OrderExists;
 import io.isoproof.checker.search.AppendOrderSearch.Result;
 import io.isoproof.checker.search.AppendOrderSearch.Undecided;
 import io.isoproof.checker.search.CycleSearch;
+import io.isoproof.checker.search.CycleTypes;
 import io.isoproof.checker.storage.RankMultimap;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.HistorySource;
@@ -58,15 +59,20 @@ final class AppendOrderCheck {
 
   /** Returns why one of {@code types} may occur in every order of the unread appends. */
   Optional<String> explainConflict(Set<AnomalyType> types) {
-    // With a sweep, an unread append rules out valid unless it follows the sweep.
-    if (inference.hasSweepBegun() || AnomalyPolicy.permitsDirtyReads(types)) {
-      return Optional.empty();
-    }
-    return types.stream()
-        .filter(type -> type.isCycle() && ORDER_DEPENDENT_CLASSES.contains(type.getCycleClass()))
-        .filter(type -> AnomalyPolicy.isWidestType(type, types))
+    return listOrderDependentTypes(types).stream()
         .flatMap(type -> reasonsByType.computeIfAbsent(type, this::explainType).stream())
         .findFirst();
+  }
+
+  /** Returns those of {@code types} that the order of the unread appends can decide. */
+  List<AnomalyType> listOrderDependentTypes(Set<AnomalyType> types) {
+    // With a sweep, an unread append rules out valid unless it follows the sweep.
+    if (inference.hasSweepBegun() || AnomalyPolicy.permitsDirtyReads(types)) {
+      return List.of();
+    }
+    return CycleTypes.listWidestTypes(types).stream()
+        .filter(type -> ORDER_DEPENDENT_CLASSES.contains(type.getCycleClass()))
+        .toList();
   }
 
   /** Writers in different strongly connected components can take the order of those. */

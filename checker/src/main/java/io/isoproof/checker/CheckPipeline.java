@@ -1,31 +1,30 @@
 package io.isoproof.checker;
 
-import io.isoproof.checker.evidence.ProofFactory;
+import io.isoproof.checker.count.DirectCounter;
+import io.isoproof.checker.count.TransactionOrigins;
+import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.inference.Inference;
+import io.isoproof.checker.inference.InferenceTotals;
 import io.isoproof.checker.inference.KeyPage;
-import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.inference.rules.InferenceSettings;
 import io.isoproof.checker.parallel.WorkerPool;
+import io.isoproof.checker.search.CycleCounter;
 import io.isoproof.checker.search.CycleSearch;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.PossibleLoss;
-import io.isoproof.history.SupplementaryTimeline;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -37,29 +36,23 @@ final class CheckPipeline implements AutoCloseable {
   private static final int MAX_PARTITION_COUNT = 256;
   private static final int SWEEP_PROBE_BLOCK_COUNT = 4;
 
-  /** The direct anomalies that are found only in reads of a prefix of the version order. */
-  private static final List<AnomalyType> VERSION_ORDER_TYPES =
-      List.of(AnomalyType.G1B, AnomalyType.DIRTY_UPDATE, AnomalyType.LOST_UPDATE);
-
   private final HistorySource history;
-  private final CheckOptions options;
-  private final Tuning tuning;
   private final AnomalyPolicy policy;
   private final WorkerPool pool;
   private final Storage storage;
 
   private final DependencyGraph graph;
-  private final Timeline timeline;
+
   private final Inference inference;
   private final CycleSearch search;
-  private final ProofCollector collector;
-  private int reportedEvidence;
-  private boolean hasLinkedCommittedWriters;
+  private final CycleCounter cycleCounter;
+  private final AnomalyCounter counter;
+  private final ProofSearch proofSearch;
+  private final ResultFactory resultFactory;
 
   CheckPipeline(HistorySource history, CheckOptions options, Tuning tuning, boolean isLive) {
     this.history = history;
-    this.options = options;
-    this.tuning = tuning;
+
     policy = AnomalyPolicy.fromOptions(options);
     int partitionCount =
         history.isComplete()
@@ -74,7 +67,7 @@ final class CheckPipeline implements AutoCloseable {
             budget.limitThreadCount(Math.min(options.threadCount(), partitionCount)),
             storage.pageLimiter()::limitMappedPages);
     graph = new DependencyGraph(tuning.pageShift(), storage.pageLimiter(), storage.readAhead());
-    timeline = new Timeline(graph);
+    Timeline timeline = new Timeline(graph);
     boolean expectsDigests = isLive || DigestRead.hasDigests(history);
     InferenceSettings settings =
         new InferenceSettings(
@@ -92,153 +85,64 @@ final class CheckPipeline implements AutoCloseable {
             tuning.maxDirectFanOut(),
             tuning.minDistantEdgeCount(),
             tuning.maxBatchSize());
-    inference = new Inference(history, settings, graph, timeline, pool, storage);
+    TransactionOrigins origins = new TransactionOrigins(history, graph.getClusters(), storage);
+    inference =
+        new Inference(
+            history,
+            settings,
+            graph,
+            timeline,
+            pool,
+            storage,
+            () -> new DirectCounter(policy.forbiddenTypes(), origins));
     TimelineUnion timelines = new TimelineUnion(timeline);
     search =
         new CycleSearch(graph, timelines, pool, policy.searchedTypes(), tuning.visitsPerPage());
-    collector = createCollector(search, timelines, List.of());
-  }
-
-  private ProofCollector createCollector(
-      CycleSearch cycleSearch, TimelineUnion timelines, List<SupplementaryTimeline> supplements) {
-    return new ProofCollector(
-        policy,
-        inference,
-        cycleSearch,
-        new ProofFactory(
-            history,
-            supplements,
-            inference,
-            graph,
-            timelines,
-            pool,
-            tuning.getWalkSegmentLength()));
+    cycleCounter =
+        new CycleCounter(graph, timelines, search, policy.forbiddenTypes(), pool, origins, storage);
+    counter = new AnomalyCounter(inference, cycleCounter, origins, graph.getClusters());
+    proofSearch =
+        new ProofSearch(history, policy, tuning, inference, graph, timelines, pool, search);
+    resultFactory = new ResultFactory(options, policy, graph.getClusters(), counter);
   }
 
   /** Analyzes the remaining blocks and returns the result. */
   CheckResult finishCheck() {
     inference.consumeBlocks();
     Optional<String> digestMismatch = inference.finishHistory();
+    // The counts precede the edges that only some verdicts need, so no other model affects them.
     searchGraph();
     List<Gap> gaps = history.getGaps();
-    List<Proof> proofs = collectFinalProofs(!gaps.isEmpty());
-    AppendOrderCheck appendOrder = new AppendOrderCheck(history, inference, graph, search, storage);
-    return ResultFactory.createResult(
-        options,
-        policy,
-        proofs,
+    ProofSearch.Result found = proofSearch.collectFinalProofs(!gaps.isEmpty());
+    UnknownReasons reasons =
+        new UnknownReasons(
+            history,
+            inference,
+            new AppendOrderCheck(history, inference, graph, search, storage),
+            digestMismatch,
+            found.proofs());
+    return resultFactory.createFinalResult(
+        found.proofs(),
         gaps,
-        inference.computeStatistics(),
-        types ->
-            inference
-                .getLostWriteDetector()
-                .explainUnprovenLoss(AnomalyPolicy.permitsDirtyReads(types))
-                .or(() -> digestMismatch)
-                .or(() -> explainUnprovenGarbageRead(types))
-                .or(() -> explainUndecidedType(types))
-                .or(() -> explainUncertainCommit(types, proofs))
-                .or(() -> appendOrder.explainConflict(types)));
+        computeStatistics(),
+        reasons::findReason,
+        cluster ->
+            found.searchedClusters().get(cluster)
+                && reasons.rulesOutTypes(policy.forbiddenTypes(), cluster));
   }
 
-  private List<Proof> collectFinalProofs(boolean hasGaps) {
-    List<Finding> conflicts = linkCommittedWriters(search);
-    List<Proof> proofs = new ArrayList<>(collector.collectFinalProofs(hasGaps, conflicts));
-    proofs.removeIf(
-        proof ->
-            proof.type() == AnomalyType.GARBAGE_READ
-                && PossibleLoss.findReason(history).isPresent());
-    addSupplementaryProofs(proofs);
-    if (policy.searchedTypes().stream().anyMatch(policy::needsUncertainWriteCycles)) {
-      graph.assumeCommittedReads();
-      search.updateWriteCycles();
-      proofs.addAll(collector.collectCycles(AnomalyType::isWriteCycle));
-      addSupplementaryProofs(proofs);
-    }
-    return proofs;
+  /**
+   * Returns the {@code result} of {@link #finishCheck} with the forbidden ones of {@code proofs}.
+   */
+  CheckResult addProofs(CheckResult result, List<Proof> proofs) {
+    return resultFactory.addProofs(result, proofs);
   }
 
-  /** Calls {@link Inference#linkCommittedWriters} once, if that can reveal an anomaly. */
-  private List<Finding> linkCommittedWriters(CycleSearch cycleSearch) {
-    if (hasLinkedCommittedWriters
-        || !policy.mayPermitDirtyReads()
-        || !(cycleSearch.mayHaveWriteCycles() || hasUnorderedKey())) {
-      return List.of();
-    }
-    hasLinkedCommittedWriters = true;
-    List<Finding> conflicts = inference.linkCommittedWriters();
-    inference.publishGraph();
-    // The search with supplementary timelines selects its pages by the results of this one.
-    search.updatePages();
-    cycleSearch.updateWriteCycles();
-    return conflicts;
-  }
-
-  /** Searches all timelines together, if real-time order can still change a verdict. */
-  private void addSupplementaryProofs(List<Proof> proofs) {
-    Set<AnomalyType> types = policy.selectDecisiveCycleTypes(proofs);
-    List<SupplementaryTimeline> supplements =
-        AnomalyPolicy.hasRealtimeType(types) ? history.listSupplementaryTimelines() : List.of();
-    if (supplements.isEmpty()) {
-      return;
-    }
-    proofs.addAll(
-        inference.applyToTimelines(
-            supplements,
-            timelines -> {
-              CycleSearch cycleSearch = search.createSearchOn(timelines, types);
-              cycleSearch.updatePages();
-              // Only a key without one order has conflicts, and those have been collected.
-              var _ = linkCommittedWriters(cycleSearch);
-              return createCollector(cycleSearch, timelines, supplements)
-                  .collectCycles(types::contains);
-            }));
-  }
-
-  /** Returns why a garbage read has no proof. */
-  private Optional<String> explainUnprovenGarbageRead(Set<AnomalyType> types) {
-    return inference.getFindings().listFindings(AnomalyType.GARBAGE_READ).stream()
-        .filter(finding -> types.contains(finding.type()))
-        .findFirst()
-        .flatMap(
-            finding ->
-                PossibleLoss.findReason(history)
-                    .map(
-                        reason ->
-                            "Transaction %s read element %s of key %s, which no transaction in the history appends. %s"
-                                .formatted(
-                                    history.getTransaction(finding.reader()).id(),
-                                    history.formatElement(finding.element()),
-                                    history.formatKey(finding.key()),
-                                    reason)));
-  }
-
-  /** Returns why one of {@code types} may occur in reads that those types otherwise permit. */
-  private Optional<String> explainUndecidedType(Set<AnomalyType> types) {
-    if (types.contains(AnomalyType.INCOMPATIBLE_ORDER) || !hasUnorderedKey()) {
-      return Optional.empty();
-    }
-    return VERSION_ORDER_TYPES.stream()
-        .filter(types::contains)
-        .findFirst()
-        .map(
-            "The reads of a key have no single order, so %s is not ruled out. Forbid incompatible-order too."
-                ::formatted);
-  }
-
-  /** Unlike G1a, a dirty update does not follow from the rollback of every commit witness. */
-  private static Optional<String> explainUncertainCommit(
-      Set<AnomalyType> types, List<Proof> proofs) {
-    return proofs.stream()
-        .map(proof -> proof.claim().classifyAnomaly())
-        .filter(
-            type ->
-                types.contains(type)
-                    && types.contains(AnomalyType.DIRTY_UPDATE)
-                    && type.isWriteCycle())
-        .findFirst()
-        .map(
-            "The history has %s if its indeterminate transactions committed, and may have dirty-update otherwise. Forbid G1a too."
-                ::formatted);
+  /** Returns whether {@code result} has the type of {@code proof}, and passes none of its clusters. */
+  boolean isRedundant(Proof proof, CheckResult result) {
+    return result.proofs().containsKey(proof.type())
+        && graph.getClusters().selectClusters(List.of(proof)).stream()
+            .allMatch(cluster -> result.clusterVerdicts().get(cluster) != Verdict.VALID);
   }
 
   /** Analyzes new blocks and the new times of old ones. Returns false if there were none. */
@@ -265,23 +169,19 @@ final class CheckPipeline implements AutoCloseable {
   /** Searches what was analyzed so far. Returns no proofs unless the evidence has changed. */
   List<Proof> findInterimProofs() {
     searchGraph();
-    int previousEvidence = reportedEvidence;
-    reportedEvidence = collector.measureEvidence();
-    return reportedEvidence == previousEvidence
-        ? List.of()
-        : collector.collectInterimProofs(policy.forbiddenTypes());
+    return proofSearch.findNewProofs();
   }
 
   /** Returns the result for what was analyzed so far, without what needs the whole history. */
   CheckResult computeInterimResult() {
     searchGraph();
-    return ResultFactory.createResult(
-        options,
-        policy,
-        collector.collectInterimProofs(policy.searchedTypes()),
-        history.getGaps(),
-        inference.computeStatistics(),
-        _ -> Optional.empty());
+    return resultFactory.createInterimResult(
+        proofSearch.collectInterimProofs(), history.getGaps(), computeStatistics());
+  }
+
+  /** See {@link AnomalyCounter#sumByType}. */
+  Map<AnomalyType, Long> countAnomalies() {
+    return counter.sumByType();
   }
 
   @Override
@@ -290,8 +190,21 @@ final class CheckPipeline implements AutoCloseable {
     storage.close();
   }
 
-  private boolean hasUnorderedKey() {
-    return !inference.getFindings().listFindings(AnomalyType.INCOMPATIBLE_ORDER).isEmpty();
+  private CheckStatistics computeStatistics() {
+    InferenceTotals totals = inference.computeTotals();
+    return new CheckStatistics(
+        totals.transactionCount(),
+        totals.okCount(),
+        totals.transactionCount() - totals.okCount() - totals.indeterminateCount(),
+        totals.indeterminateCount(),
+        graph.getObservedRanks().countRanks(),
+        totals.sweepTransactionCount(),
+        totals.keyCount(),
+        totals.readCount(),
+        totals.appendCount(),
+        totals.unreadAppendCount(),
+        graph.sumOverPages(Adjacency::dependencyCount),
+        graph.sumOverPages(Adjacency::staleReadCount));
   }
 
   /**
@@ -317,5 +230,6 @@ final class CheckPipeline implements AutoCloseable {
   private void searchGraph() {
     inference.publishGraph();
     search.updatePages();
+    cycleCounter.updatePages();
   }
 }

@@ -23,6 +23,9 @@ import java.util.function.Predicate;
  * @param violatedModels the models that {@code proofs} and {@code permittedProofs} rule out
  * @param modelVerdicts the verdict for each of {@code models}, or for every model with {@link
  *     CheckOptions#allModels}
+ * @param clusterVerdicts by the index of each cluster that has a key, the verdict of its own
+ *     transactions. A history that no run with several clusters recorded is cluster 0
+ * @param anomalyCounts the counts of the forbidden anomalies, by type, cluster and node
  */
 public record CheckResult(
     Verdict verdict,
@@ -34,9 +37,11 @@ public record CheckResult(
     ViolatedModels violatedModels,
     Map<ConsistencyModel, Verdict> modelVerdicts,
     List<Gap> gaps,
-    CheckStatistics statistics) {
+    CheckStatistics statistics,
+    Map<Integer, Verdict> clusterVerdicts,
+    List<AnomalyCount> anomalyCounts) {
 
-  /** Creates the result of a check without extra types. */
+  /** Creates the result of a check of one cluster, without extra types and counts. */
   public CheckResult(
       Verdict verdict,
       String reason,
@@ -57,7 +62,9 @@ public record CheckResult(
         violatedModels,
         modelVerdicts,
         gaps,
-        statistics);
+        statistics,
+        Map.of(0, verdict),
+        List.of());
   }
 
   /** Returns this result with the overall verdict unknown. It keeps {@code modelVerdicts}. */
@@ -98,6 +105,8 @@ public record CheckResult(
         violatedModels,
         verdicts,
         gaps,
-        statistics);
+        statistics,
+        clusterVerdicts,
+        anomalyCounts);
   }
 }

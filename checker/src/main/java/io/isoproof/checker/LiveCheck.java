@@ -3,6 +3,7 @@ package io.isoproof.checker;
 import io.isoproof.checker.inference.KeyPage;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.digest.ListDigest;
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Claim;
 import io.isoproof.proof.Proof;
 import java.time.Duration;
@@ -113,6 +114,15 @@ public final class LiveCheck implements AutoCloseable {
     return pipeline.computeInterimResult();
   }
 
+  /**
+   * Returns how many anomalies of each forbidden type the last search and the blocks before it
+   * have, without further work. A count of cycles can still decrease, if it rests on the predicted
+   * order of unread appends.
+   */
+  public Map<AnomalyType, Long> countAnomalies() {
+    return pipeline.countAnomalies();
+  }
+
   /** Refreshes and analyzes the history until it is complete, and returns the result. */
   public CheckResult awaitResult() throws InterruptedException {
     for (history.refresh(); !history.isComplete(); history.refresh()) {
@@ -121,10 +131,10 @@ public final class LiveCheck implements AutoCloseable {
     CheckResult result = pipeline.finishCheck();
     List<Proof> retainedProofs =
         reportedRealtimeProofs.stream()
-            .filter(proof -> !result.proofs().containsKey(proof.type()) && !isOnTimeline(proof))
+            .filter(proof -> !pipeline.isRedundant(proof, result) && !isOnTimeline(proof))
             .toList();
     result.proofs().values().forEach(this::reportProofs);
-    return ResultFactory.addProofs(result, options, retainedProofs);
+    return pipeline.addProofs(result, retainedProofs);
   }
 
   /** A late stream can move the timeline to other clocks, which refutes no message chain. */

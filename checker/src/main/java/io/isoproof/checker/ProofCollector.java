@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -36,9 +37,16 @@ final class ProofCollector {
   private final Inference inference;
   private final CycleSearch search;
   private final ProofFactory factory;
+  private final IntPredicate clusterFilter;
 
+  /** {@code clusterFilter} accepts the clusters that {@code search} includes. */
   ProofCollector(
-      AnomalyPolicy policy, Inference inference, CycleSearch search, ProofFactory factory) {
+      AnomalyPolicy policy,
+      Inference inference,
+      CycleSearch search,
+      ProofFactory factory,
+      IntPredicate clusterFilter) {
+    this.clusterFilter = clusterFilter;
     this.policy = policy;
     this.inference = inference;
     this.search = search;
@@ -81,12 +89,8 @@ final class ProofCollector {
         .toList();
   }
 
-  /**
-   * Returns the proofs for a finished history.
-   *
-   * @param conflicts the result of {@link Inference#linkCommittedWriters}
-   */
-  List<Proof> collectFinalProofs(boolean hasGaps, List<Finding> conflicts) {
+  /** Returns the proofs for a finished history. */
+  List<Proof> collectFinalProofs(boolean hasGaps) {
     factory.clearCaches();
     List<Finding> findings = new ArrayList<>();
     List<CycleCandidate> cycles = new ArrayList<>();
@@ -104,6 +108,8 @@ final class ProofCollector {
         policy.forbiddenTypes().contains(AnomalyType.INCOMPATIBLE_ORDER)
             ? 1
             : AnomalyPolicy.FORBIDDEN_EXAMPLE_COUNT;
+    List<Finding> conflicts =
+        inference.getConflicts().listFindings(AnomalyType.INCOMPATIBLE_ORDER, clusterFilter);
     return Stream.of(
             factory.proveFindings(findings),
             hasGaps ? List.<Proof>of() : collectDeferredLosses(),
@@ -136,7 +142,7 @@ final class ProofCollector {
             .mapToLong(cycle -> cycle.ranks().longStream().max().orElseThrow() - MIN_EARLIER_RANKS)
             .min()
             .orElse(0);
-    return policy.listWidestCycleTypes().stream()
+    return CycleTypes.listWidestTypes(policy.forbiddenTypes()).stream()
         .flatMap(type -> search.findEarliestCycle(type, endRank).stream())
         .filter(cycle -> cycle.ranks().size() <= MAX_OPTIONAL_WALK_LENGTH)
         .toList();
@@ -161,14 +167,15 @@ final class ProofCollector {
   }
 
   private List<Finding> selectFindings(AnomalyType type) {
-    return selectEvenly(inference.getFindings().listFindings(type), policy.getExampleCount(type));
+    return selectEvenly(
+        inference.getFindings().listFindings(type, clusterFilter), policy.getExampleCount(type));
   }
 
   /** The lost write of an ok transaction violates every model, so it needs no other example. */
   private List<Proof> collectDeferredLosses() {
     return selectFindings(AnomalyType.LOST_WRITE).isEmpty()
         ? factory.proveDeferredLosses(
-            policy.mayForbidDirtyReads(), AnomalyPolicy.FORBIDDEN_EXAMPLE_COUNT)
+            policy.mayForbidDirtyReads(), AnomalyPolicy.FORBIDDEN_EXAMPLE_COUNT, clusterFilter)
         : List.of();
   }
 

@@ -1,5 +1,6 @@
 package io.isoproof.checker;
 
+import io.isoproof.checker.graph.ClusterMap;
 import io.isoproof.history.Gap;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
@@ -7,6 +8,7 @@ import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
 import io.isoproof.proof.ViolatedModels;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -14,32 +16,52 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Derives verdicts from proofs. */
-final class ResultFactory {
+/** Derives verdicts from proofs. The pipeline's thread uses an instance. */
+record ResultFactory(
+    CheckOptions options, AnomalyPolicy policy, ClusterMap clusters, AnomalyCounter counter) {
+  private static final Comparator<Proof> BY_SIZE =
+      Comparator.comparingInt(proof -> proof.transactions().size());
   private static final Comparator<Proof> BY_LAST_RANK =
       Comparator.comparingLong(
           proof ->
               proof.transactions().stream().mapToLong(ProofTransaction::rank).max().orElseThrow());
 
-  private ResultFactory() {}
+  /** Returns the result for a growing history, in which no cluster is valid yet. */
+  CheckResult createInterimResult(List<Proof> proofs, List<Gap> gaps, CheckStatistics statistics) {
+    return createResult(
+        proofs, gaps, statistics, _ -> Optional.empty(), _ -> false, /* isFinal= */ false);
+  }
 
   /**
-   * Returns the result for {@code proofs}.
+   * Returns the result for a finished history.
    *
    * @param unknownReasonFinder returns why some forbidden types are not ruled out without a proof
+   * @param isRuledOut tests whether the forbidden types are ruled out in a cluster without a proof
    */
-  static CheckResult createResult(
-      CheckOptions options,
-      AnomalyPolicy policy,
+  CheckResult createFinalResult(
       List<Proof> proofs,
       List<Gap> gaps,
       CheckStatistics statistics,
-      Function<Set<AnomalyType>, Optional<String>> unknownReasonFinder) {
+      Function<Set<AnomalyType>, Optional<String>> unknownReasonFinder,
+      IntPredicate isRuledOut) {
+    return createResult(
+        proofs, gaps, statistics, unknownReasonFinder, isRuledOut, /* isFinal= */ true);
+  }
+
+  private CheckResult createResult(
+      List<Proof> proofs,
+      List<Gap> gaps,
+      CheckStatistics statistics,
+      Function<Set<AnomalyType>, Optional<String>> unknownReasonFinder,
+      IntPredicate isRuledOut,
+      boolean isFinal) {
     boolean isUndecidable = !gaps.isEmpty() || isEmpty(statistics);
     Function<Set<AnomalyType>, Verdict> verdictFinder =
         types ->
@@ -48,11 +70,20 @@ final class ResultFactory {
     policy
         .forbiddenTypesByModel()
         .forEach((model, types) -> modelVerdicts.put(model, verdictFinder.apply(types)));
-    Map<AnomalyType, List<Proof>> forbidden =
-        selectExamples(
-            proofs,
-            proof -> proof.violates(policy.forbiddenTypes()),
-            AnomalyPolicy.FORBIDDEN_EXAMPLE_COUNT);
+    List<Proof> violations =
+        proofs.stream().filter(proof -> proof.violates(policy.forbiddenTypes())).toList();
+    Map<AnomalyType, List<Proof>> forbidden = selectForbiddenExamples(violations);
+    BitSet invalidClusters = clusters.selectClusters(violations);
+    Map<Integer, Verdict> clusterVerdicts = new TreeMap<>();
+    for (int cluster : clusters.selectClusters().stream().toArray()) {
+      Verdict verdict = Verdict.UNKNOWN;
+      if (!isUndecidable && invalidClusters.get(cluster)) {
+        verdict = Verdict.INVALID;
+      } else if (!isUndecidable && clusters.hasCommit(cluster) && isRuledOut.test(cluster)) {
+        verdict = Verdict.VALID;
+      }
+      clusterVerdicts.put(cluster, verdict);
+    }
     Map<AnomalyType, List<Proof>> permitted =
         selectExamples(
             proofs,
@@ -77,21 +108,41 @@ final class ResultFactory {
             model -> violatesAny(examples, model.getForbiddenAnomalies()), options.models()),
         Collections.unmodifiableMap(modelVerdicts),
         gaps,
-        statistics);
+        statistics,
+        Collections.unmodifiableMap(clusterVerdicts),
+        counter.listCounts(forbidden, isFinal && gaps.isEmpty()));
+  }
+
+  /** Adds to the examples of each type one proof for each cluster that they would leave out. */
+  private Map<AnomalyType, List<Proof>> selectForbiddenExamples(List<Proof> violations) {
+    Map<AnomalyType, List<Proof>> examples = new EnumMap<>(AnomalyType.class);
+    examples.putAll(selectExamples(violations, _ -> true, AnomalyPolicy.FORBIDDEN_EXAMPLE_COUNT));
+    BitSet shownClusters =
+        clusters.selectClusters(examples.values().stream().flatMap(List::stream).toList());
+    for (Proof proof : violations.stream().sorted(BY_SIZE).toList()) {
+      BitSet newClusters = clusters.selectClusters(List.of(proof));
+      newClusters.andNot(shownClusters);
+      if (!newClusters.isEmpty()) {
+        shownClusters.or(newClusters);
+        examples.merge(
+            proof.type(),
+            List.of(proof),
+            (shown, added) ->
+                Stream.concat(shown.stream(), added.stream()).sorted(BY_SIZE).toList());
+      }
+    }
+    return Collections.unmodifiableMap(examples);
   }
 
   /** Returns {@code result} with those of {@code addedProofs} that {@code options} forbid. */
-  static CheckResult addProofs(CheckResult result, CheckOptions options, List<Proof> addedProofs) {
-    AnomalyPolicy policy = AnomalyPolicy.fromOptions(options);
+  CheckResult addProofs(CheckResult result, List<Proof> addedProofs) {
     if (!violatesAny(addedProofs, policy.forbiddenTypes())) {
       return result;
     }
     List<Proof> proofs = new ArrayList<>(addedProofs);
     result.proofs().values().forEach(proofs::addAll);
     result.permittedProofs().values().forEach(proofs::addAll);
-    return createResult(
-        options,
-        policy,
+    return createFinalResult(
         proofs,
         result.gaps(),
         result.statistics(),
@@ -100,7 +151,8 @@ final class ResultFactory {
                 .filter(entry -> entry.getValue().equals(types))
                 .filter(entry -> result.modelVerdicts().get(entry.getKey()) != Verdict.VALID)
                 .findAny()
-                .map(_ -> result.reason()));
+                .map(_ -> result.reason()),
+        cluster -> result.clusterVerdicts().get(cluster) == Verdict.VALID);
   }
 
   private static Verdict decideVerdict(
@@ -125,14 +177,14 @@ final class ResultFactory {
       List<Proof> proofs, Predicate<Proof> filter, int count) {
     Set<AnomalyType> alwaysForbidden = ConsistencyModel.READ_UNCOMMITTED.getForbiddenAnomalies();
     alwaysForbidden.add(AnomalyType.LOST_WRITE);
-    Comparator<Proof> bySize = Comparator.comparingInt(proof -> proof.transactions().size());
+
     Map<AnomalyType, List<Proof>> examples = new EnumMap<>(AnomalyType.class);
     proofs.stream()
         .filter(filter)
         .distinct()
         .sorted(
             Comparator.comparing((Proof proof) -> !proof.violates(alwaysForbidden))
-                .thenComparing(bySize))
+                .thenComparing(BY_SIZE))
         .collect(Collectors.groupingBy(Proof::type))
         .forEach(
             (type, group) ->
@@ -143,7 +195,7 @@ final class ResultFactory {
                             group.stream())
                         .distinct()
                         .limit(count)
-                        .sorted(bySize)
+                        .sorted(BY_SIZE)
                         .toList()));
     return Collections.unmodifiableMap(examples);
   }

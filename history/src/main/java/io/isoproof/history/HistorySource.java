@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A history as numbered blocks of paired transactions, in approximate completion order.
@@ -41,6 +42,14 @@ public interface HistorySource extends AutoCloseable {
   /** Decodes a block's outcomes and wall-time columns. The others are left unspecified. */
   default void readWallTimes(int blockIndex, TransactionBlock target) {
     readBlockWithWallTimes(blockIndex, target);
+  }
+
+  /** As {@link #readWallTimes}, and returns the {@link RecordedTransaction#node} of each row. */
+  default List<@Nullable String> readNodesAndWallTimes(int blockIndex, TransactionBlock target) {
+    readWallTimes(blockIndex, target);
+    return readTransactions(blockIndex).stream()
+        .<@Nullable String>map(RecordedTransaction::node)
+        .toList();
   }
 
   /** Returns a block's transactions with every recorded field. The list may create them lazily. */

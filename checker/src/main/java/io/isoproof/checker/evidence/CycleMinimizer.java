@@ -186,7 +186,7 @@ final class CycleMinimizer {
     }
     for (List<Endpoint> intervals : intervalsByTimeline.values()) {
       graph.addRelation(
-          InducedSubgraph.REALTIME,
+          EdgeKind.REALTIME,
           intervals,
           (from, to) -> {
             long source = members.get(from).getRank();
@@ -216,7 +216,7 @@ final class CycleMinimizer {
       }
     }
     graph.addRelation(
-        InducedSubgraph.REALTIME,
+        EdgeKind.REALTIME,
         endpoints,
         (from, to) ->
             EdgeDraft.fromClockEvidence(

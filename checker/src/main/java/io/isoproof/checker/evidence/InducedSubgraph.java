@@ -25,23 +25,10 @@ import java.util.stream.Stream;
  * instance.
  */
 final class InducedSubgraph {
-  /** The kind of a real-time edge, which the stored graph does not have. */
-  static final int REALTIME = EdgeKind.MASK;
-
   static final long NO_SOURCE = Long.MAX_VALUE;
   static final long NO_TARGET = Long.MIN_VALUE;
 
   private static final int NONE = -1;
-
-  /** Among parallel edges, a proof uses the first kind here that its type allows. */
-  private static final IntList KINDS_BY_PREFERENCE =
-      IntList.of(
-          EdgeKind.WRITE_READ,
-          EdgeKind.WRITE_WRITE,
-          EdgeKind.PROCESS,
-          REALTIME,
-          EdgeKind.SNAPSHOT_WRITE_WRITE,
-          EdgeKind.READ_WRITE);
 
   private final List<List<Prefix>> prefixesByVertex;
 
@@ -74,7 +61,7 @@ final class InducedSubgraph {
     }
 
     int getNextState(CycleAutomaton automaton, int state) {
-      return kind == REALTIME
+      return kind == EdgeKind.REALTIME
           ? automaton.getStateAfterRealtime(state)
           : automaton.getNextState(state, kind);
     }
@@ -111,7 +98,7 @@ final class InducedSubgraph {
     prefixesByVertex = Stream.<List<Prefix>>generate(ArrayList::new).limit(vertexCount).toList();
   }
 
-  /** Adds edges of an {@link EdgeKind} or of {@link #REALTIME} among distinct vertices. */
+  /** Adds edges of an {@link EdgeKind} among distinct vertices. */
   void addRelation(int kind, List<Endpoint> endpoints, EdgeFactory factory) {
     List<Endpoint> sorted = new ArrayList<>(endpoints);
     sorted.sort(Comparator.comparingLong(Endpoint::sourceValue));
@@ -183,7 +170,9 @@ final class InducedSubgraph {
               .filter(
                   prefix -> prefix.relation().sources.subList(0, prefix.length()).contains(source))
               .map(Prefix::relation)
-              .min(Comparator.comparingInt(relation -> KINDS_BY_PREFERENCE.indexOf(relation.kind)))
+              .min(
+                  Comparator.comparingInt(
+                      relation -> EdgeKind.PREFERENCE_ORDER.indexOf(relation.kind)))
               .orElseThrow()
               .factory
               .createEdge(source, target));

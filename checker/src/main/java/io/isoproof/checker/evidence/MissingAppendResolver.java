@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
@@ -50,12 +51,16 @@ final class MissingAppendResolver {
       TimeBounds sweep, TimeBounds conclusive, Long2ObjectMap<Witnesses> witnessesByElement) {}
 
   MissingAppendResolver(
-      TransactionCache history, Inference inference, WorkerPool pool, KeyCache keys) {
+      TransactionCache history,
+      Inference inference,
+      WorkerPool pool,
+      KeyCache keys,
+      IntPredicate clusterFilter) {
     this.history = history;
     this.inference = inference;
     this.pool = pool;
     this.keys = keys;
-    appends = inference.getLostWriteDetector().listDeferredAppends();
+    appends = inference.getLostWriteDetector().listDeferredAppends(clusterFilter);
   }
 
   /**

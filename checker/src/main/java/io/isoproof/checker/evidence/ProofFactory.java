@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -68,7 +69,7 @@ public final class ProofFactory {
     assembler = new ProofAssembler(history);
   }
 
-  /** Returns a verified proof for each result of {@link Inference#linkCommittedWriters}. */
+  /** Returns a verified proof for each of {@link Inference#getConflicts}. */
   public List<Proof> proveConflicts(List<Finding> findings) {
     history.borrowDecodeBuffers();
     return pool.mapInputs(
@@ -122,9 +123,10 @@ public final class ProofFactory {
    *
    * @param mayForbidDirtyReads whether a read outside the sweep can show a commit
    */
-  public List<Proof> proveDeferredLosses(boolean mayForbidDirtyReads, int count) {
+  public List<Proof> proveDeferredLosses(
+      boolean mayForbidDirtyReads, int count, IntPredicate clusterFilter) {
     return pool.mapInputs(
-        new MissingAppendResolver(history, inference, pool, keys)
+        new MissingAppendResolver(history, inference, pool, keys, clusterFilter)
             .resolveAppends(mayForbidDirtyReads, count),
         (worker, loss) ->
             assembleProof(

@@ -31,6 +31,7 @@ public final class DependencyGraph {
 
   private final RankSet indeterminateRanks = new RankSet();
   private final SweepKinds sweepKinds = new SweepKinds();
+  private final ClusterMap clusters = new ClusterMap();
   private final RankSet observedRanks = new RankSet();
   private final RankSet sweptRanks = new RankSet();
   private long transactionCount;
@@ -78,6 +79,13 @@ public final class DependencyGraph {
     }
   }
 
+  public long countPredecessors(long vertex) {
+    int row = getRow(vertex);
+    return getPage(getPageIndex(vertex)).getParts().stream()
+        .mapToLong(part -> part.getFirstEdge(row + 1) - part.getFirstEdge(row))
+        .sum();
+  }
+
   /** A task that reads many pages calls this for each, as they may be in scratch files. */
   public void limitMappedPages() {
     pageLimiter.limitMappedPages();
@@ -97,6 +105,10 @@ public final class DependencyGraph {
 
   public RankSet getIndeterminateRanks() {
     return indeterminateRanks;
+  }
+
+  public ClusterMap getClusters() {
+    return clusters;
   }
 
   public SweepKinds getSweepKinds() {

@@ -1,14 +1,13 @@
 package io.isoproof.checker.inference;
 
-import io.isoproof.checker.CheckStatistics;
-import io.isoproof.checker.graph.Adjacency;
+import io.isoproof.checker.count.AnomalyHistograms;
+import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.PageBuilder;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.inference.archive.ArchiveAllocators;
-import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.inference.finding.FindingSampler;
 import io.isoproof.checker.inference.finishing.BlockEndRanges;
 import io.isoproof.checker.inference.finishing.CommittedWriteOrder;
@@ -45,6 +44,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -74,6 +74,7 @@ public final class Inference {
   private final List<BlockSummary> summaries = new ArrayList<>();
   private final BlockEndRanges endRanges;
   private final LostWriteDetector lostWriteDetector;
+  private final FindingSampler conflicts;
   private final Deque<GroupedBlock> spareBlocks = new ArrayDeque<>();
   private int decodedBlockCount;
 
@@ -88,7 +89,8 @@ public final class Inference {
       DependencyGraph graph,
       Timeline timeline,
       WorkerPool pool,
-      Storage storage) {
+      Storage storage,
+      Supplier<DirectCounter> counterFactory) {
     this.history = history;
     this.settings = settings;
     this.graph = graph;
@@ -100,9 +102,10 @@ public final class Inference {
             history,
             settings,
             graph,
-            new FindingSampler(),
+            new FindingSampler(graph.getClusters()),
             new RetractionQueue(),
             new AtomicLong(Long.MAX_VALUE));
+    conflicts = new FindingSampler(graph.getClusters());
     buildScheduler = new BuildScheduler(context);
     endRanges = new BlockEndRanges(history);
     lostWriteDetector = new LostWriteDetector(context, endRanges);
@@ -110,7 +113,13 @@ public final class Inference {
     workers =
         new WorkerLocal<>(
             pool,
-            () -> new InferenceWorker(context, allocators, storage.bulkPool(), lostWriteDetector));
+            () ->
+                new InferenceWorker(
+                    context,
+                    allocators,
+                    storage.bulkPool(),
+                    lostWriteDetector,
+                    counterFactory.get()));
     partitions =
         IntStream.range(0, settings.partitionCount())
             .mapToObj(partition -> new KeyPartition(partition, context, storage))
@@ -132,6 +141,7 @@ public final class Inference {
     int blockCount = history.getBlockCount();
     boolean hasNewBlocks = updateRetimedBlocks() || decodedBlockCount < blockCount;
     graph.growTo(history.getBlockBase(blockCount), 0);
+    graph.getClusters().growTo(history, blockCount);
     if (settings.orderScope() == OrderScope.REALTIME) {
       timeline.growTo(history.getBlockBase(blockCount));
     }
@@ -197,12 +207,9 @@ public final class Inference {
   /**
    * Completes the ww edges among the transactions that committed even if reads are dirty. A regular
    * key of a finished history has them already.
-   *
-   * @return a sample of the keys for which {@link KeyView#findConflict} has a result
    */
-  public List<Finding> linkCommittedWriters() {
+  public void linkCommittedWriters() {
     markSweptWriters();
-    FindingSampler conflicts = new FindingSampler();
     keys.visitIrregularKeys(
         (worker, state) -> {
           CommittedWriteOrder order = new CommittedWriteOrder(state, graph);
@@ -213,7 +220,14 @@ public final class Inference {
                   conflicts.addFinding(
                       AnomalyType.INCOMPATIBLE_ORDER, state, found.first().reader(), 0, 0));
         });
-    return conflicts.listFindings(AnomalyType.INCOMPATIBLE_ORDER);
+  }
+
+  /**
+   * Returns the keys for which {@link #linkCommittedWriters} got a result from {@link
+   * KeyView#findConflict}.
+   */
+  public FindingSampler getConflicts() {
+    return conflicts;
   }
 
   private void markSweptWriters() {
@@ -381,6 +395,11 @@ public final class Inference {
     return context.findings();
   }
 
+  /** Returns each thread's counts of the anomalies that are not cycles. */
+  public List<AnomalyHistograms> listDirectCounts() {
+    return workers.listValues().stream().map(worker -> worker.counter.getHistograms()).toList();
+  }
+
   public LostWriteDetector getLostWriteDetector() {
     return lostWriteDetector;
   }
@@ -395,16 +414,12 @@ public final class Inference {
     return workers.listValues().stream().map(worker -> worker.block).toList();
   }
 
-  /** Returns the statistics of a finished and published history. */
-  public CheckStatistics computeStatistics() {
-    long okCount = sumOver(summaries, BlockSummary::okCount);
-    long indeterminateCount = sumOver(summaries, BlockSummary::indeterminateCount);
-    return new CheckStatistics(
+  /** Returns the totals of a finished history. */
+  public InferenceTotals computeTotals() {
+    return new InferenceTotals(
         getAnalyzedCount(),
-        okCount,
-        getAnalyzedCount() - okCount - indeterminateCount,
-        indeterminateCount,
-        graph.getObservedRanks().countRanks(),
+        sumOver(summaries, BlockSummary::okCount),
+        sumOver(summaries, BlockSummary::indeterminateCount),
         sumOver(summaries, BlockSummary::sweepCount),
         sumOver(partitions, KeyPartition::getKeyCount),
         sumOver(
@@ -419,9 +434,7 @@ public final class Inference {
         sumOver(
             workers.listValues(),
             worker ->
-                worker.finisher.getUnreadAppendCount() + worker.archive.getUnreadAppendCount()),
-        graph.sumOverPages(Adjacency::dependencyCount),
-        graph.sumOverPages(Adjacency::staleReadCount));
+                worker.finisher.getUnreadAppendCount() + worker.archive.getUnreadAppendCount()));
   }
 
   private static <T> long sumOver(List<T> items, ToLongFunction<T> counter) {
@@ -475,6 +488,7 @@ public final class Inference {
     } else {
       history.readBlock(blockIndex, worker.block);
     }
+    graph.getClusters().addBlock(blockIndex, worker.block, worker.columnWriter);
     worker.grouper.groupBlock(worker.block, baseRank, target);
     target.summary =
         BlockSummary.scanBlock(worker.block, baseRank, graph, context.firstSweepRank());

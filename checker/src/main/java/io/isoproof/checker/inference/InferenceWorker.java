@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.graph.DistantEdgeBuffer;
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.PageBuilder;
@@ -28,6 +29,8 @@ final class InferenceWorker {
   final Long2IntOpenHashMap lastRowsByProcess = new Long2IntOpenHashMap(4, 0.25f);
   final Prefetcher prefetcher = new Prefetcher();
   final KeyOrderedGroups groups = new KeyOrderedGroups();
+  final DirectCounter counter;
+  final PackedColumnWriter columnWriter;
   final BlockGrouper grouper;
   final EdgeBuffer edges;
   final DistantEdgeBuffer sweepEdges;
@@ -43,9 +46,11 @@ final class InferenceWorker {
       InferenceContext context,
       ArchiveAllocators allocators,
       MemoryPool bulkPool,
-      LostWriteDetector lostWriteDetector) {
+      LostWriteDetector lostWriteDetector,
+      DirectCounter counter) {
+    this.counter = counter;
     grouper = new BlockGrouper(context.settings().partitionCount());
-    PackedColumnWriter columnWriter = new PackedColumnWriter(new BumpAllocator(bulkPool));
+    columnWriter = new PackedColumnWriter(new BumpAllocator(bulkPool));
     pageBuilder =
         new PageBuilder(context.graph(), columnWriter, context.settings().minDistantEdgeCount());
     timePageBuilder = new TimePageBuilder(columnWriter);
@@ -53,16 +58,18 @@ final class InferenceWorker {
         new EdgeBuffer(
             context.graph(),
             () -> pageBuilder.limitQueuedChanges(context.settings().getMaxQueuedEdgeCount()));
-    resolver = new DependencyResolver(edges, context.findings(), context.graph().getSweepKinds());
+    resolver =
+        new DependencyResolver(edges, context.findings(), counter, context.graph().getSweepKinds());
     recorder =
-        new ElementRecorder(context, resolver, new DivergentReads(bulkPool, context.graph()));
-    analyzer = new GroupAnalyzer(context.findings(), recorder, resolver);
+        new ElementRecorder(
+            context, counter, resolver, new DivergentReads(bulkPool, context.graph()));
+    analyzer = new GroupAnalyzer(context.findings(), counter, recorder, resolver);
 
     sweepEdges =
         new DistantEdgeBuffer(
             context.graph(), edges, pageBuilder, context.settings().minDistantEdgeCount());
     archive = new KeyArchive(context, edges, sweepEdges, allocators);
-    finisher = new KeyFinisher(context, resolver, edges, lostWriteDetector);
+    finisher = new KeyFinisher(context, counter, resolver, edges, lostWriteDetector);
   }
 
   void flushEdges() {

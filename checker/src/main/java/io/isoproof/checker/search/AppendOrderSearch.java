@@ -92,7 +92,8 @@ public final class AppendOrderSearch implements AutoCloseable {
     automaton = new CycleAutomaton(type);
     marks = new NodeMarks(graph);
     marks.clear();
-    realtimePredecessors = new RealtimePredecessors(graph, timelines, marks);
+    realtimePredecessors =
+        new RealtimePredecessors(graph, timelines, marks, DepthFirstSearch.ALL_VERTICES);
     realtimePredecessors.reset();
     schedule = new EventSchedule(graph, keysByWriter, marks, storage);
     singleCycleFinder =

@@ -10,10 +10,12 @@ import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,6 +23,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides for each cycle type whether its graph is cyclic, and collects examples.
@@ -69,6 +72,8 @@ public final class CycleSearch {
   /** For each type, the undecided pages in which the search of a group has ruled out a cycle. */
   private final Map<AnomalyType, BitSet> settledPagesByType = new EnumMap<>(AnomalyType.class);
 
+  private @Nullable PageVersions latestVersions;
+
   /** Creates a search for {@code types}, which must contain each type that one of them includes. */
   public CycleSearch(
       DependencyGraph graph,
@@ -76,7 +81,7 @@ public final class CycleSearch {
       WorkerPool pool,
       Set<AnomalyType> types,
       long visitsPerPage) {
-    this(graph, timelines, pool, types, visitsPerPage, _ -> true);
+    this(graph, timelines, pool, types, visitsPerPage, _ -> true, DepthFirstSearch.ALL_VERTICES);
   }
 
   private CycleSearch(
@@ -85,7 +90,8 @@ public final class CycleSearch {
       WorkerPool pool,
       Set<AnomalyType> types,
       long visitsPerPage,
-      IntPredicate pageFilter) {
+      IntPredicate pageFilter,
+      LongPredicate vertexFilter) {
     this.pageFilter = pageFilter;
     this.graph = graph;
     this.timelines = timelines;
@@ -101,19 +107,22 @@ public final class CycleSearch {
             .sorted()
             .toList();
     reach = new IndeterminateReach(graph, timelines);
-    searches = new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timelines, reach));
+    searches =
+        new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timelines, reach, vertexFilter));
     groupSearch = new GroupSearch(graph, timeline, pool, searches);
   }
 
   /**
-   * Creates a search for some of this one's {@code types} on {@code union}, which adds
-   * supplementary timelines to its own. It skips the pages whose own search has ruled out those
-   * types without reaching a page with supplementary times, because their cycles can have no new
-   * edge.
+   * Creates a search for some of this one's {@code types} on {@code union}, which may add
+   * supplementary timelines to its own, and without the transactions of {@code excludedClusters}.
+   * It skips the pages whose own search has ruled out those types without reaching a page with
+   * supplementary times, because their cycles can have no new edge. Update it after this one.
    */
-  public CycleSearch createSearchOn(TimelineUnion union, Set<AnomalyType> types) {
+  public CycleSearch createSearchOn(
+      TimelineUnion union, Set<AnomalyType> types, BitSet excludedClusters) {
     BitSet timedPages = union.selectSupplementedPages();
-    List<AnomalyType> otherTypes = types.stream().map(CycleTypes::getSearchedType).toList();
+    List<AnomalyType> otherTypes =
+        types.stream().filter(AnomalyType::isCycle).map(CycleTypes::getSearchedType).toList();
     return new CycleSearch(
         graph,
         union,
@@ -123,9 +132,13 @@ public final class CycleSearch {
         page -> {
           PageResult result = results.get(page);
           return result.dependsOn(timedPages)
-              || otherTypes.stream()
-                  .anyMatch(type -> result.isCyclic(type) || result.isUndecided(type));
-        });
+              || (candidatePages.get(page)
+                  && otherTypes.stream()
+                      .anyMatch(type -> result.isCyclic(type) || result.isUndecided(type)));
+        },
+        excludedClusters.isEmpty()
+            ? DepthFirstSearch.ALL_VERTICES
+            : graph.getClusters().createVertexFilter(excludedClusters));
   }
 
   /**
@@ -175,16 +188,19 @@ public final class CycleSearch {
   private void updatePages(IntPredicate isOutdated) {
     reach.updateBounds();
     PageVersions versions = new PageVersions(graph, timeline, reach);
-    List<Integer> pageIndexes =
-        IntStream.range(0, graph.getPageCount())
-            .filter(pageFilter)
-            .filter(
-                page ->
-                    !results.containsKey(page)
-                        || isOutdated.test(page)
-                        || results.get(page).isStale(versions, timeline))
-            .boxed()
-            .toList();
+    latestVersions = versions;
+    List<Integer> pageIndexes = new ArrayList<>();
+    for (int page = 0; page < graph.getPageCount(); page++) {
+      if (!pageFilter.test(page)) {
+        results.remove(page);
+        candidatePages.clear(page);
+        undecidedPages.clear(page);
+      } else if (!results.containsKey(page)
+          || isOutdated.test(page)
+          || results.get(page).isStale(versions, timeline)) {
+        pageIndexes.add(page);
+      }
+    }
     List<PageResult> updated =
         pool.mapInputs(
             pageIndexes,
@@ -250,6 +266,32 @@ public final class CycleSearch {
     return listPages(result -> result.isCyclic(type) || result.isUndecided(type)).stream()
         .filter(page -> !isSettled(page, type))
         .toList();
+  }
+
+  /** Returns those of {@code types} of which no search has ruled out that a page owns a cycle. */
+  List<AnomalyType> selectPossibleTypes(int pageIndex, List<AnomalyType> types) {
+    if (!candidatePages.get(pageIndex)) {
+      return List.of();
+    }
+    PageResult result = results.get(pageIndex);
+    List<AnomalyType> possibleTypes = new ArrayList<>(0);
+    for (AnomalyType type : types) {
+      AnomalyType searchedType = CycleTypes.getSearchedType(type);
+      if ((result.isCyclic(searchedType) || result.isUndecided(searchedType))
+          && !isSettled(pageIndex, searchedType)) {
+        possibleTypes.add(type);
+      }
+    }
+    return possibleTypes;
+  }
+
+  /** Returns the versions of the last update. */
+  PageVersions getVersions() {
+    return Objects.requireNonNull(latestVersions);
+  }
+
+  DepthFirstSearch getDepthFirstSearch(int workerIndex) {
+    return searches.get(workerIndex);
   }
 
   /** Returns the number of pages that own a cycle of the graph for {@code type}. */
@@ -346,7 +388,7 @@ public final class CycleSearch {
     return candidatePages.stream().anyMatch(page -> results.get(page).hasSpecificCycle(type));
   }
 
-  private void requestPage(int pageIndex) {
+  void requestPage(int pageIndex) {
     graph.getPage(pageIndex).getAdjacency().requestColumns(graph.getReadAhead());
     timeline.getPage(pageIndex).listColumns().forEach(graph.getReadAhead()::requestColumn);
   }

@@ -48,6 +48,8 @@ final class DepthFirstSearch {
     boolean acceptCycle(long node);
   }
 
+  static final LongPredicate ALL_VERTICES = _ -> true;
+
   // A stack entry is a node with one of these actions.
   private static final int VISIT = 0;
   private static final int VISIT_REALTIME_PREDECESSORS = 1;
@@ -58,6 +60,7 @@ final class DepthFirstSearch {
   private final DependencyGraph graph;
   private final RankSet indeterminateRanks;
   private final IndeterminateReach reach;
+  private final LongPredicate vertexFilter;
   private final NodeMarks marks;
   private final RealtimePredecessors realtimePredecessors;
   private final RootSelector rootSelector;
@@ -74,11 +77,21 @@ final class DepthFirstSearch {
   private Status status = Status.ACYCLIC;
 
   DepthFirstSearch(DependencyGraph graph, TimelineUnion timelines, IndeterminateReach reach) {
+    this(graph, timelines, reach, ALL_VERTICES);
+  }
+
+  /** Creates a search of the subgraph of the vertices that pass {@code vertexFilter}. */
+  DepthFirstSearch(
+      DependencyGraph graph,
+      TimelineUnion timelines,
+      IndeterminateReach reach,
+      LongPredicate vertexFilter) {
+    this.vertexFilter = vertexFilter;
     this.reach = reach;
     this.graph = graph;
     indeterminateRanks = graph.getIndeterminateRanks();
     marks = new NodeMarks(graph);
-    realtimePredecessors = new RealtimePredecessors(graph, timelines, marks);
+    realtimePredecessors = new RealtimePredecessors(graph, timelines, marks, vertexFilter);
     rootSelector = new RootSelector(graph, timelines);
   }
 
@@ -144,6 +157,7 @@ final class DepthFirstSearch {
     LongPredicate okPass =
         vertex ->
             !rootFilter.test(vertex)
+                || !isIncluded(vertex)
                 || (indeterminateRanks.contains(vertex)
                     ? indeterminateRoots.add(vertex)
                     : searchFrom(vertex));
@@ -176,6 +190,10 @@ final class DepthFirstSearch {
    */
   int getMinExcludedPage() {
     return graph.getPageIndex(minExcludedVertex);
+  }
+
+  boolean isIncluded(long vertex) {
+    return vertexFilter.test(vertex);
   }
 
   /** Returns the current root, during a call of the listener. */
@@ -281,9 +299,11 @@ final class DepthFirstSearch {
       return false;
     }
     if (vertex >= root) {
-      return vertex < endVertex && (!indeterminateOnly || indeterminateRanks.contains(vertex));
+      return vertex < endVertex
+          && (!indeterminateOnly || indeterminateRanks.contains(vertex))
+          && isIncluded(vertex);
     }
-    if (indeterminateOnly || !indeterminateRanks.contains(vertex)) {
+    if (indeterminateOnly || !indeterminateRanks.contains(vertex) || !isIncluded(vertex)) {
       return false;
     }
     if (reach.mayShareCycle(vertex, root)) {

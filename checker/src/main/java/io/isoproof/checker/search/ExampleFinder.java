@@ -25,10 +25,10 @@ import java.util.stream.LongStream;
 final class ExampleFinder {
   private static final int VISITS_PER_START = 2048;
   private static final int VISITS_PER_PAGE = 16 * VISITS_PER_START;
-  private static final int REALTIME_WINDOW_RANKS = 1024;
+  static final int REALTIME_WINDOW_RANKS = 1024;
 
   /** What preparing the real-time edges for one start costs, in visits. */
-  private static final int REALTIME_SETUP_VISITS = 512;
+  static final int REALTIME_SETUP_VISITS = 512;
 
   private final DependencyGraph graph;
   private final TimelineUnion timelines;
@@ -112,7 +112,8 @@ final class ExampleFinder {
                   graph, timelines, depthFirst.getRoot(), automaton.usesRealtime() ? end - 1 : -1);
           vertices.addAll(
               breadthFirst.findCycle(
-                  createInducedSource(subgraph, vertex -> vertex < end),
+                  createInducedSource(
+                      subgraph, vertex -> vertex < end && depthFirst.isIncluded(vertex)),
                   automaton,
                   getStartNode(type, node),
                   2 * (int) (end - graph.getPage(pageIndex).getBaseVertex())));
@@ -156,13 +157,16 @@ final class ExampleFinder {
     CycleAutomaton automaton = new CycleAutomaton(type);
     LongList vertices =
         breadthFirst.findCycle(
-            subgraph.createSource(), automaton, getStartNode(type, node), visitBudget);
+            createInducedSource(subgraph, depthFirst::isIncluded),
+            automaton,
+            getStartNode(type, node),
+            visitBudget);
     remainingVisits -=
         breadthFirst.getVisitCount() + (automaton.usesRealtime() ? REALTIME_SETUP_VISITS : 0);
     return vertices.isEmpty() ? Optional.empty() : Optional.of(vertices);
   }
 
-  private static long getStartNode(AnomalyType type, long node) {
+  static long getStartNode(AnomalyType type, long node) {
     return type.getCycleClass() == CycleClass.G_SINGLE ? node | CycleAutomaton.UNRESTRICTED : node;
   }
 

@@ -40,4 +40,21 @@ final class PageVersions {
   long getMaxStartThrough(int maxPage) {
     return maxStarts[maxPage];
   }
+
+  /**
+   * Returns the first page with a start after {@code time}, or {@code lastPage} if that is earlier.
+   */
+  int findFirstPageAfter(long time, int lastPage) {
+    int low = 0;
+    int high = lastPage;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (maxStarts[middle] > time) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
 }

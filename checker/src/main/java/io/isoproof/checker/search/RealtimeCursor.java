@@ -6,6 +6,7 @@ import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.history.Timing;
 import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
+import java.util.function.LongPredicate;
 
 /**
  * Yields the real-time predecessors that a search is not done with. All vertices share one queue of
@@ -17,6 +18,7 @@ final class RealtimeCursor {
 
   private final Timeline timeline;
   private final NodeMarks marks;
+  private final LongPredicate vertexFilter;
   private final int groupSize;
   private final ObjectHeapPriorityQueue<RowGroup> groups =
       new ObjectHeapPriorityQueue<>(
@@ -44,7 +46,9 @@ final class RealtimeCursor {
     }
   }
 
-  RealtimeCursor(DependencyGraph graph, Timeline timeline, NodeMarks marks) {
+  RealtimeCursor(
+      DependencyGraph graph, Timeline timeline, NodeMarks marks, LongPredicate vertexFilter) {
+    this.vertexFilter = vertexFilter;
     this.timeline = timeline;
     this.marks = marks;
     groupSize = Math.min(GROUP_SIZE, graph.getPageSize());
@@ -90,7 +94,7 @@ final class RealtimeCursor {
     for (long rows = group.remainingRows; rows != 0; rows &= rows - 1) {
       long rank = group.baseRank + Long.numberOfTrailingZeros(rows);
       long node = CycleAutomaton.packNode(rank, CycleAutomaton.UNRESTRICTED);
-      if (rank < minRank || marks.getMark(node) == NodeMarks.FINISHED) {
+      if (rank < minRank || marks.getMark(node) == NodeMarks.FINISHED || !vertexFilter.test(rank)) {
         group.remainingRows &= ~Long.lowestOneBit(rows);
         continue;
       }

@@ -4,6 +4,7 @@ import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.TimelineUnion;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** A {@link RealtimeCursor} for each timeline of a union. One thread owns an instance. */
 final class RealtimePredecessors {
@@ -11,12 +12,13 @@ final class RealtimePredecessors {
   private final TimelineUnion timelines;
   private final List<RealtimeCursor> cursors;
 
-  RealtimePredecessors(DependencyGraph graph, TimelineUnion timelines, NodeMarks marks) {
+  RealtimePredecessors(
+      DependencyGraph graph, TimelineUnion timelines, NodeMarks marks, LongPredicate vertexFilter) {
     this.graph = graph;
     this.timelines = timelines;
     cursors =
         timelines.getTimelines().stream()
-            .map(timeline -> new RealtimeCursor(graph, timeline, marks))
+            .map(timeline -> new RealtimeCursor(graph, timeline, marks, vertexFilter))
             .toList();
   }
 

@@ -26,6 +26,11 @@ final class SearchFootprint {
   void addSearch(DepthFirstSearch search, PageVersions versions) {
     search.getTouchedPages().forEach(this::includePage);
     minExcludedPage = Math.min(minExcludedPage, search.getMinExcludedPage());
+    recordVersions(versions);
+  }
+
+  /** Call this after the last {@link #includePage}. */
+  void recordVersions(PageVersions versions) {
     versionSum = sumVersions(versions);
   }
 
@@ -49,7 +54,7 @@ final class SearchFootprint {
     return page >= 0 && page <= maxPage;
   }
 
-  private void includePage(int pageIndex) {
+  void includePage(int pageIndex) {
     minPage = Math.min(minPage, pageIndex);
     maxPage = Math.max(maxPage, pageIndex);
   }

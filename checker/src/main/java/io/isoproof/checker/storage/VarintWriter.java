@@ -41,6 +41,23 @@ public final class VarintWriter {
    * {@code alignment}, which is a power of 2.
    */
   public long storeRecord(BumpAllocator allocator, int alignment) {
+    int size = encodeValues();
+    return copyBytes(size, allocator.allocateBytes((size + alignment - 1) & -alignment));
+  }
+
+  /** Stores the record off-heap without padding. */
+  public Extent storeExtent(BumpAllocator allocator) {
+    int size = encodeValues();
+    return new Extent(copyBytes(size, allocator.allocateBytes(size)), size);
+  }
+
+  private long copyBytes(int size, long address) {
+    NativeMemory.putBytes(address, bytes, size);
+    return address;
+  }
+
+  /** Fills {@link #bytes}, and returns their number. */
+  private int encodeValues() {
     bytes = ByteArrays.grow(bytes, Math.multiplyExact(valueCount, Long.BYTES + 1), 0);
     int size = 0;
     for (int index = 0; index < valueCount; index++) {
@@ -55,8 +72,6 @@ public final class VarintWriter {
         size += Long.BYTES + 1;
       }
     }
-    long address = allocator.allocateBytes((size + alignment - 1) & -alignment);
-    NativeMemory.putBytes(address, bytes, size);
-    return address;
+    return size;
   }
 }

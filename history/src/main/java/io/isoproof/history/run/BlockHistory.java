@@ -127,6 +127,13 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
   }
 
   @Override
+  public List<@Nullable String> readNodesAndWallTimes(int blockIndex, TransactionBlock target) {
+    return isStored(blockIndex)
+        ? blocks.readNodesAndWallTimes(blockIndex, target)
+        : unpaired.readNodesAndWallTimes(0, target);
+  }
+
+  @Override
   public List<RecordedTransaction> readTransactions(int blockIndex) {
     return isStored(blockIndex)
         ? blocks.readTransactions(blockIndex)

@@ -13,6 +13,7 @@ import io.isoproof.history.batch.Request;
 import io.isoproof.history.segment.ClockSamples;
 import io.isoproof.history.segment.RowDecoder;
 import io.isoproof.history.segment.Segment;
+import io.isoproof.history.segment.SegmentNodes;
 import io.isoproof.history.segment.SegmentRows;
 import io.isoproof.history.segment.SegmentSummary;
 import io.isoproof.history.segment.WallTimes;
@@ -272,6 +273,22 @@ final class BlockSequence {
           return target;
         });
     appendLostRows(target, blocks.get(blockIndex).getSummary().rowCount());
+  }
+
+  List<@Nullable String> readNodesAndWallTimes(int blockIndex, TransactionBlock target) {
+    List<@Nullable String> nodes =
+        decodeRows(
+            blockIndex,
+            (segment, decoder) -> {
+              decoder.decodeRowsWithoutOperations(segment, target);
+              WallTimes.decodeWallTimes(segment, target);
+              return new ArrayList<>(SegmentNodes.decodeNodes(segment, target));
+            });
+    appendLostRows(target, blocks.get(blockIndex).getSummary().rowCount());
+    while (nodes.size() < target.getRowCount()) {
+      nodes.add(LOST_ROW.node());
+    }
+    return nodes;
   }
 
   BitSet selectRowsAfter(int blockIndex, Map<Integer, Long> batchCounts) {

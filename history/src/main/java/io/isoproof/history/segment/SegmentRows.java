@@ -7,12 +7,9 @@ import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.history.batch.Request;
-import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ColumnReader;
 import io.isoproof.history.codec.Deltas;
 import io.isoproof.history.codec.ZigZag;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +18,7 @@ public final class SegmentRows {
   private final RowDecoder decoder;
   private final TransactionBlock block;
   private final List<StreamRange> ranges;
-  private final List<String> strings = new ArrayList<>();
+  private final List<String> strings;
   private final long[] invocations;
   private final long[] nodes;
   private final long[] errors;
@@ -40,25 +37,19 @@ public final class SegmentRows {
     decoder.decodeRows(segment, block);
     WallTimes.decodeWallTimes(segment, block);
     ColumnReader columns = segment.readSection(Section.DETAILS);
-    ByteReader dictionary = columns.readBlob();
-    while (dictionary.getRemaining() > 0) {
-      strings.add(dictionary.readString());
-    }
+    strings = SegmentNodes.readDictionary(columns);
     int rowCount = block.getRowCount();
     invocations = columns.readColumn(rowCount);
-    nodes = columns.readColumn(rowCount);
+    nodes = SegmentNodes.readNodePositions(columns, block, strings.size());
     errors = columns.readColumn(rowCount);
     databaseTransactionIds = columns.readColumn(rowCount);
     Deltas.decodeInPlace(databaseTransactionIds, rowCount);
     long[] previousInvocations = new long[ranges.size()];
-    Long2IntOpenHashMap nodesByProcess = new Long2IntOpenHashMap();
+
     for (int row = 0; row < rowCount; row++) {
       int streamIndex = decoder.getRowStreams()[row];
       previousInvocations[streamIndex] += ZigZag.decode(invocations[row]);
       invocations[row] = previousInvocations[streamIndex];
-      long process = block.getProcesses()[row];
-      nodes[row] ^= nodesByProcess.get(process);
-      nodesByProcess.put(process, (int) checkBound("node index", nodes[row], strings.size()));
       checkBound("error index", errors[row], strings.size());
       checkBound("transaction ID index", databaseTransactionIds[row], strings.size());
     }

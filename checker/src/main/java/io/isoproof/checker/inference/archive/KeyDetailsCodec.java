@@ -19,6 +19,7 @@ final class KeyDetailsCodec {
   private static final int SWEPT = 8;
   private static final int HAS_NOTES = 16;
   private static final int LINKS_INDETERMINATE_APPENDS = 32;
+  private static final int COUNTED_AS_INCOMPATIBLE = 64;
 
   /** These low bits of an append's first integer are its attributes, or 0 if those follow. */
   private static final int SHORT_ATTRIBUTE_BITS = 2;
@@ -47,6 +48,7 @@ final class KeyDetailsCodec {
     writer.writeUnsigned(
         (state.ordered ? ORDERED : 0)
             | (state.interleaved ? INTERLEAVED : 0)
+            | (state.isCountedAsIncompatible ? COUNTED_AS_INCOMPATIBLE : 0)
             | (state.isListed ? LISTED : 0)
             | (state.linksIndeterminateAppends ? LINKS_INDETERMINATE_APPENDS : 0)
             | (state.sweepReader != KeyState.NONE ? SWEPT : 0)
@@ -64,6 +66,7 @@ final class KeyDetailsCodec {
     int flags = reader.readCount();
     state.ordered = (flags & ORDERED) != 0;
     state.interleaved = (flags & INTERLEAVED) != 0;
+    state.isCountedAsIncompatible = (flags & COUNTED_AS_INCOMPATIBLE) != 0;
     state.isListed = (flags & LISTED) != 0;
     state.linksIndeterminateAppends = (flags & LINKS_INDETERMINATE_APPENDS) != 0;
     readFields(state, (flags & SWEPT) != 0);

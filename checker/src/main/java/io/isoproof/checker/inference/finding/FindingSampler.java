@@ -1,55 +1,92 @@
 package io.isoproof.checker.inference.finding;
 
+import io.isoproof.checker.graph.ClusterMap;
 import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.proof.AnomalyType;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the first finding of each type in each bucket of ranks. Buckets grow with the rank, so
- * their number is bounded without knowing the length of the history. Any thread may use an
+ * Keeps the first finding of each type and cluster in each bucket of ranks. Buckets grow with the
+ * rank, so their number is bounded without knowing the length of the history. Any thread may use an
  * instance.
  */
 public final class FindingSampler {
   private static final int PRECISION_BITS = 4;
   private static final int BUCKET_COUNT = Long.SIZE << PRECISION_BITS;
 
-  private final Map<AnomalyType, AtomicReferenceArray<@Nullable Finding>> samples =
+  private final ClusterMap clusters;
+
+  /** By type and cluster, the finding of each bucket. */
+  private final Map<AnomalyType, Map<Integer, AtomicReferenceArray<@Nullable Finding>>> samples =
       new ConcurrentHashMap<>();
 
-  /** Returns the kept findings of {@code type} in rank order. */
+  public FindingSampler(ClusterMap clusters) {
+    this.clusters = clusters;
+  }
+
+  /** Returns the first finding of {@code type} in each bucket, in rank order. */
   public List<Finding> listFindings(AnomalyType type) {
-    List<Finding> findings = new ArrayList<>();
-    AtomicReferenceArray<@Nullable Finding> buckets = samples.get(type);
-    for (int bucket = 0; buckets != null && bucket < BUCKET_COUNT; bucket++) {
-      Finding finding = buckets.get(bucket);
-      if (finding != null) {
-        findings.add(finding);
+    return listFindings(type, _ -> true);
+  }
+
+  /** As {@link #listFindings(AnomalyType)}, for the clusters that pass {@code clusterFilter}. */
+  public List<Finding> listFindings(AnomalyType type, IntPredicate clusterFilter) {
+    Map<Integer, Finding> findingsByBucket = new TreeMap<>();
+    for (AtomicReferenceArray<@Nullable Finding> buckets :
+        samples.getOrDefault(type, Map.of()).values()) {
+      for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+        Finding finding = buckets.get(bucket);
+        if (finding != null && clusterFilter.test(clusters.findKeyCluster(finding.key()))) {
+          findingsByBucket.merge(bucket, finding, BinaryOperator.minBy(Finding.ORDER));
+        }
       }
     }
-    return findings;
+    return List.copyOf(findingsByBucket.values());
+  }
+
+  /** Returns the clusters that have a finding of {@code type}. */
+  public BitSet selectClusters(AnomalyType type) {
+    BitSet selected = new BitSet();
+    samples
+        .getOrDefault(type, Map.of())
+        .keySet()
+        .forEach(cluster -> selected.set(clusters.isPartitioned() ? cluster : 0));
+    return selected;
   }
 
   /**
    * Returns false if a finding at {@code rank} would be discarded, so looking for one is useless.
    */
-  public boolean mayKeep(AnomalyType type, long rank) {
-    Finding kept = getBuckets(type).get(getBucket(rank));
+  public boolean mayKeep(AnomalyType type, long key, long rank) {
+    AtomicReferenceArray<@Nullable Finding> buckets = findBuckets(type, key);
+    Finding kept = buckets == null ? null : buckets.get(getBucket(rank));
     return kept == null || rank <= kept.getRank();
   }
 
   public void addFinding(AnomalyType type, KeyState state, long reader, long other, long element) {
-    if (mayKeep(type, reader)) {
+    if (mayKeep(type, state.key, reader)) {
       addFinding(new Finding(type, state.key, reader, other, element, 0));
     }
   }
 
   public void addFinding(Finding finding) {
-    AtomicReferenceArray<@Nullable Finding> buckets = getBuckets(finding.type());
+    AtomicReferenceArray<@Nullable Finding> buckets = findBuckets(finding.type(), finding.key());
+    if (buckets == null) {
+      buckets =
+          samples
+              .computeIfAbsent(finding.type(), _ -> new ConcurrentHashMap<>())
+              .computeIfAbsent(
+                  clusters.findKeyCluster(finding.key()),
+                  _ -> new AtomicReferenceArray<>(BUCKET_COUNT));
+    }
     int bucket = getBucket(finding.getRank());
     Finding kept = buckets.get(bucket);
     while ((kept == null || Finding.ORDER.compare(finding, kept) < 0)
@@ -58,11 +95,9 @@ public final class FindingSampler {
     }
   }
 
-  private AtomicReferenceArray<@Nullable Finding> getBuckets(AnomalyType type) {
-    AtomicReferenceArray<@Nullable Finding> buckets = samples.get(type);
-    return buckets != null
-        ? buckets
-        : samples.computeIfAbsent(type, _ -> new AtomicReferenceArray<>(BUCKET_COUNT));
+  private @Nullable AtomicReferenceArray<@Nullable Finding> findBuckets(
+      AnomalyType type, long key) {
+    return samples.getOrDefault(type, Map.of()).get(clusters.findKeyCluster(key));
   }
 
   private static int getBucket(long rank) {

@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference.finishing;
 
+import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.inference.key.Append;
 import io.isoproof.checker.inference.key.KeyState;
@@ -15,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
  */
 public final class KeyFinisher {
   private final InferenceContext context;
+  private final DirectCounter counter;
   private final DependencyResolver resolver;
   private final EdgeBuffer edges;
   private final LostWriteDetector lostWriteDetector;
@@ -25,10 +27,12 @@ public final class KeyFinisher {
 
   public KeyFinisher(
       InferenceContext context,
+      DirectCounter counter,
       DependencyResolver resolver,
       EdgeBuffer edges,
       LostWriteDetector lostWriteDetector) {
     this.context = context;
+    this.counter = counter;
     this.resolver = resolver;
     this.edges = edges;
     this.lostWriteDetector = lostWriteDetector;
@@ -91,6 +95,7 @@ public final class KeyFinisher {
     long value = state.elements.getValue(element);
     if (append == Append.UNKNOWN) {
       context.findings().addFinding(AnomalyType.GARBAGE_READ, state, reader, 0, value);
+      counter.countAnomaly(AnomalyType.GARBAGE_READ, reader);
       return;
     }
     if (!hasCommitted(append)) {
@@ -101,7 +106,7 @@ public final class KeyFinisher {
       unreadIndeterminateCount += Append.getStatus(append) == Append.OK ? 0 : 1;
     }
     if (context.hasSweep() && !isDigested && !state.isSwept(element)) {
-      lostWriteDetector.checkMissingElement(state, element);
+      lostWriteDetector.checkMissingElement(state, element, counter);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference.finishing;
 
+import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.inference.finding.FindingSampler;
 import io.isoproof.checker.inference.key.Append;
@@ -13,9 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 
 /**
  * Classifies the committed appends that no read of the final sweep returned. One is a lost write if
@@ -30,7 +33,8 @@ public final class LostWriteDetector {
   private final BlockEndRanges endRanges;
   private final Map<Integer, BlockTimes> timesByBlock = new ConcurrentHashMap<>();
   private final Queue<MissingAppend> deferredAppends = new ConcurrentLinkedQueue<>();
-  private volatile @Nullable UnprovenLoss firstUnprovenLoss;
+  private final Map<Integer, UnprovenLoss> firstUnprovenLossByCluster = new ConcurrentHashMap<>();
+  private final Set<Integer> partlySweptClusters = ConcurrentHashMap.newKeySet();
 
   /**
    * An append that the sweep lacks.
@@ -83,9 +87,10 @@ public final class LostWriteDetector {
    * Returns the missing appends whose class depends on other reads than their key's state has:
    * those of indeterminate writers, and those that follow the key's first read in the sweep.
    */
-  public List<MissingAppend> listDeferredAppends() {
+  public List<MissingAppend> listDeferredAppends(IntPredicate clusterFilter) {
     return deferredAppends.stream()
-        .filter(append -> mayChangeResult(append.finding().reader(), append.isKeySwept()))
+        .filter(append -> clusterFilter.test(findCluster(append)))
+        .filter(this::mayChangeResult)
         .sorted(Comparator.comparing(MissingAppend::finding, Finding.ORDER))
         .toList();
   }
@@ -99,10 +104,18 @@ public final class LostWriteDetector {
    * Describes the first append that the sweep should have returned, and that is not provably lost.
    * That is no anomaly, but it rules out the verdict valid.
    */
-  public Optional<String> explainUnprovenLoss(boolean permitsDirtyReads) {
-    return Optional.ofNullable(firstUnprovenLoss)
+  public Optional<String> explainUnprovenLoss(
+      boolean permitsDirtyReads, IntPredicate clusterFilter) {
+    return firstUnprovenLossByCluster.values().stream()
+        .filter(loss -> clusterFilter.test(findCluster(loss.append())))
+        .min(UnprovenLoss.ORDER)
         .filter(loss -> !permitsDirtyReads || !loss.mayBeRolledBack())
         .map(loss -> explainLoss(loss.append()));
+  }
+
+  /** Returns whether a cluster has a committed append to a key that the sweep did not read. */
+  public boolean hasUnsweptKey(int clusterIndex) {
+    return partlySweptClusters.contains(clusterIndex);
   }
 
   private String explainLoss(MissingAppend missing) {
@@ -128,7 +141,7 @@ public final class LostWriteDetector {
   }
 
   /** Checks a committed {@code element} that no read of the final sweep returned. */
-  void checkMissingElement(KeyState state, int element) {
+  void checkMissingElement(KeyState state, int element, DirectCounter counter) {
     long append = state.elements.getAppend(element);
     long writer = Append.getRank(append);
     if (!context.settings().mayForbidDirtyReads() && context.graph().mayHaveAborted(writer)) {
@@ -141,8 +154,9 @@ public final class LostWriteDetector {
             AnomalyType.LOST_WRITE, state.key, reader, writer, state.elements.getValue(element), 0);
     BlockTimes readerTimes = loadTimes(reader);
     MissingAppend missing = new MissingAppend(finding, isKeySwept, readerTimes.getEnd(reader));
+    countMissingAppend(missing, counter);
     if (!Append.isOk(append)) {
-      if (mayChangeResult(reader, isKeySwept)) {
+      if (mayChangeResult(missing)) {
         deferredAppends.add(missing);
       }
       return;
@@ -151,7 +165,7 @@ public final class LostWriteDetector {
     UnprovenLoss loss =
         new UnprovenLoss(missing, /* isDeferred= */ false, /* mayBeRolledBack= */ false);
     if (isProvable
-        ? !findings.mayKeep(AnomalyType.LOST_WRITE, writer)
+        ? !findings.mayKeep(AnomalyType.LOST_WRITE, state.key, writer)
         : !isFirstUnprovenLoss(loss)) {
       return;
     }
@@ -165,9 +179,33 @@ public final class LostWriteDetector {
     }
   }
 
+  /**
+   * Counts an append that the sweep lacks, unless it follows the key's read. The sweep confirms
+   * only a few losses, and times are decoded only for a writer that is listed after the sweep's
+   * start.
+   */
+  private void countMissingAppend(MissingAppend missing, DirectCounter counter) {
+    long writer = missing.finding().other();
+    if ((context.settings().permitsDirtyReads() && context.graph().mayHaveAborted(writer))
+        || (writer > context.firstSweepRank().get()
+            && missing.readerEnd() < loadTimes(writer).getStart(writer))) {
+      return;
+    }
+    if (missing.isKeySwept()) {
+      counter.countAnomaly(AnomalyType.LOST_WRITE, writer);
+    } else {
+      partlySweptClusters.add(findCluster(missing));
+    }
+  }
+
   /** Returns false if a deferred append can give neither a proof nor the first unproven loss. */
-  private boolean mayChangeResult(long reader, boolean isKeySwept) {
-    return firstUnprovenLoss == null || (isKeySwept && isConclusive(reader));
+  private boolean mayChangeResult(MissingAppend append) {
+    return !firstUnprovenLossByCluster.containsKey(findCluster(append))
+        || (append.isKeySwept() && isConclusive(append.finding().reader()));
+  }
+
+  private int findCluster(MissingAppend append) {
+    return context.graph().getClusters().findKeyCluster(append.finding().key());
   }
 
   private boolean isConclusive(long reader) {
@@ -182,14 +220,13 @@ public final class LostWriteDetector {
   }
 
   private boolean isFirstUnprovenLoss(UnprovenLoss loss) {
-    UnprovenLoss first = firstUnprovenLoss;
+    UnprovenLoss first = firstUnprovenLossByCluster.get(findCluster(loss.append()));
     return first == null || UnprovenLoss.ORDER.compare(loss, first) < 0;
   }
 
-  private synchronized void recordUnprovenLoss(UnprovenLoss loss) {
-    if (isFirstUnprovenLoss(loss)) {
-      firstUnprovenLoss = loss;
-    }
+  private void recordUnprovenLoss(UnprovenLoss loss) {
+    firstUnprovenLossByCluster.merge(
+        findCluster(loss.append()), loss, BinaryOperator.minBy(UnprovenLoss.ORDER));
   }
 
   private BlockTimes loadTimes(long rank) {

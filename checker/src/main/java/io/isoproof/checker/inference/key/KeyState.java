@@ -71,6 +71,9 @@ public final class KeyState {
   /** Whether some writer's consecutive appends are not consecutive in the version order. */
   public boolean interleaved;
 
+  /** Whether the key has been counted as an incompatible order. */
+  public boolean isCountedAsIncompatible;
+
   /** The length of the prefix of the version order whose edges have been added. */
   public int resolvedLength;
 
@@ -139,6 +142,7 @@ public final class KeyState {
     ordered = true;
     lastDivergentRead = DivergentReads.NONE;
     interleaved = false;
+    isCountedAsIncompatible = false;
     resolvedLength = 0;
     lastWriter = NONE;
     waitingReads = LongLists.EMPTY_LIST;

@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference.rules;
 
+import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.inference.finding.FindingSampler;
 import io.isoproof.checker.inference.key.Append;
@@ -18,6 +19,7 @@ public final class AppendOrderRules {
   private static final int MAX_SCANNED_LENGTH = 16;
 
   private final FindingSampler findings;
+  private final DirectCounter counter;
   private final LongSet sequences = new LongOpenHashSet();
 
   /** The sequences of the intermediate appends among the first {@link #indexedLength} elements. */
@@ -25,7 +27,8 @@ public final class AppendOrderRules {
 
   private int indexedLength;
 
-  AppendOrderRules(FindingSampler findings) {
+  AppendOrderRules(FindingSampler findings, DirectCounter counter) {
+    this.counter = counter;
     this.findings = findings;
   }
 
@@ -49,21 +52,57 @@ public final class AppendOrderRules {
               writer,
               value,
               Append.getRank(previous)));
+      counter.countAnomaly(AnomalyType.DIRTY_UPDATE, writer);
     }
     if (Append.isIntermediate(previous) && !isSuccessor(previous, append)) {
       state.interleaved = true;
     }
-    if (!Append.isFirst(append) && !hasPredecessorBefore(state, append, index)) {
+    if (isReordered(state, index)) {
       state.interleaved = true;
       findings.addFinding(AnomalyType.INCOMPATIBLE_ORDER, state, state.witness, writer, value);
+      countIncompatibleKey(state, writer);
     }
+  }
+
+  /**
+   * Counts a key that has a read which is incompatible with its version order, unless the key has
+   * been counted. A reordered append comes first even if its check is still pending, so that the
+   * count's transaction does not depend on the batch size.
+   *
+   * @param rank the transaction of the count, if no append is reordered
+   */
+  void countIncompatibleRead(KeyState state, long rank) {
+    beginKey();
+    for (int index = state.resolvedLength;
+        index < state.length
+            && !state.isCountedAsIncompatible
+            && state.getAppendAt(index) != Append.UNKNOWN;
+        index++) {
+      if (isReordered(state, index)) {
+        countIncompatibleKey(state, Append.getRank(state.getAppendAt(index)));
+      }
+    }
+    countIncompatibleKey(state, rank);
+  }
+
+  private void countIncompatibleKey(KeyState state, long rank) {
+    if (!state.isCountedAsIncompatible) {
+      state.isCountedAsIncompatible = true;
+      counter.countAnomaly(AnomalyType.INCOMPATIBLE_ORDER, rank);
+    }
+  }
+
+  private boolean isReordered(KeyState state, int index) {
+    long append = state.getAppendAt(index);
+    return !Append.isFirst(append) && !hasPredecessorBefore(state, append, index);
   }
 
   /**
    * Checks that a read of {@code length} elements has the successor of each intermediate append.
    */
   void checkRead(KeyState state, long reader, int length) {
-    if (!findings.mayKeep(AnomalyType.G1B, reader)) {
+    if (!counter.isCounted(AnomalyType.G1B)
+        && !findings.mayKeep(AnomalyType.G1B, state.key, reader)) {
       return;
     }
     int from = state.interleaved ? 0 : length - 1;
@@ -71,6 +110,7 @@ public final class AppendOrderRules {
     for (int index = from; state.interleaved && index < length; index++) {
       sequences.add(Append.getSequence(state.getAppendAt(index)));
     }
+    boolean isCounted = false;
     for (int index = from; index < length; index++) {
       long append = state.getAppendAt(index);
       if (Append.isIntermediate(append)
@@ -78,6 +118,10 @@ public final class AppendOrderRules {
           && !sequences.contains(Append.getSequence(append) + 1)) {
         findings.addFinding(
             AnomalyType.G1B, state, reader, Append.getRank(append), state.elements.getValue(index));
+        if (!isCounted) {
+          isCounted = true;
+          counter.countAnomaly(AnomalyType.G1B, Append.getRank(append));
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference.rules;
 
+import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.SweepKinds;
@@ -21,10 +22,15 @@ public final class DependencyResolver {
   /** The reads of the current key that have not been tried yet, as {@link KeyState#packRead}. */
   private final LongArrayList newReads = new LongArrayList();
 
-  public DependencyResolver(EdgeBuffer edges, FindingSampler findings, SweepKinds sweepKinds) {
+  public DependencyResolver(
+      EdgeBuffer edges, FindingSampler findings, DirectCounter counter, SweepKinds sweepKinds) {
     this.sweepKinds = sweepKinds;
     this.edges = edges;
-    this.rules = new AppendOrderRules(findings);
+    this.rules = new AppendOrderRules(findings, counter);
+  }
+
+  AppendOrderRules getRules() {
+    return rules;
   }
 
   /** Queues a read of a prefix of the version order for {@link #resolveKnownWriters}. */

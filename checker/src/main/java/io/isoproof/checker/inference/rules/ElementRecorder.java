@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference.rules;
 
+import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.inference.finding.FindingSampler;
 import io.isoproof.checker.inference.grouping.OperationHeader;
 import io.isoproof.checker.inference.key.Append;
@@ -22,6 +23,7 @@ public final class ElementRecorder {
 
   private final InferenceContext context;
   private final FindingSampler findings;
+  private final DirectCounter counter;
   private final DependencyResolver resolver;
   private final DivergentReads divergentReads;
 
@@ -48,7 +50,11 @@ public final class ElementRecorder {
   private long committedAppendCount;
 
   public ElementRecorder(
-      InferenceContext context, DependencyResolver resolver, DivergentReads divergentReads) {
+      InferenceContext context,
+      DirectCounter counter,
+      DependencyResolver resolver,
+      DivergentReads divergentReads) {
+    this.counter = counter;
     this.resolver = resolver;
     this.divergentReads = divergentReads;
     this.context = context;
@@ -142,6 +148,7 @@ public final class ElementRecorder {
     if (knownLength < commonLength
         && !state.elements.matchesValues(knownLength, commonLength, pool, offset)) {
       findings.addFinding(AnomalyType.INCOMPATIBLE_ORDER, state, rank, state.witness, 0);
+      countIncompatibleRead(state, rank, pool, offset);
       return false;
     }
     mayBreakAppendOrder |=
@@ -162,6 +169,22 @@ public final class ElementRecorder {
       state.witness = rank;
     }
     return true;
+  }
+
+  /** The first element of the version order that the read lacks was probably rolled back. */
+  private void countIncompatibleRead(KeyState state, long rank, long[] pool, int offset) {
+    if (!state.isCountedAsIncompatible) {
+      int index = 0;
+      while (state.elements.getValue(index) == pool[offset + index]) {
+        index++;
+      }
+      resolver.getRules().countIncompatibleRead(state, findWriterOrDefault(state, index, rank));
+    }
+  }
+
+  private static long findWriterOrDefault(KeyState state, int element, long defaultRank) {
+    long append = state.elements.getAppend(element);
+    return append == Append.UNKNOWN ? defaultRank : Append.getRank(append);
   }
 
   private void recordDivergentRead(KeyState state, long rank, long[] pool, int offset, int length) {
@@ -185,6 +208,11 @@ public final class ElementRecorder {
         distinctLength++;
         divergentReader = rank;
       }
+    }
+    if (length > distinctLength) {
+      int element = state.elements.findElement(pool[offset + distinctLength]);
+      counter.countAnomaly(
+          AnomalyType.DUPLICATE_ELEMENTS, findWriterOrDefault(state, element, rank));
     }
   }
 
@@ -212,6 +240,7 @@ public final class ElementRecorder {
           state.getReader(element),
           Append.getRank(append),
           state.elements.getValue(element));
+      counter.countAnomaly(AnomalyType.G1A, Append.getRank(append));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference.rules;
 
+import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.inference.finding.FindingSampler;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
 import io.isoproof.checker.inference.grouping.KeyOrderedGroups;
@@ -9,6 +10,9 @@ import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.proof.AnomalyType;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSets;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -26,6 +30,7 @@ public final class GroupAnalyzer {
   private static final int MAX_UNRESOLVED_OPERATION_COUNT = 4096;
 
   private final FindingSampler findings;
+  private final DirectCounter counter;
   private final ElementRecorder recorder;
   private final DependencyResolver resolver;
 
@@ -37,8 +42,15 @@ public final class GroupAnalyzer {
 
   private int firstUnindexedOperation;
 
+  /** The lengths of the versions of the key for which it has been counted as a lost update. */
+  private IntSet countedVersions = IntSets.EMPTY_SET;
+
   public GroupAnalyzer(
-      FindingSampler findings, ElementRecorder recorder, DependencyResolver resolver) {
+      FindingSampler findings,
+      DirectCounter counter,
+      ElementRecorder recorder,
+      DependencyResolver resolver) {
+    this.counter = counter;
     this.findings = findings;
     this.recorder = recorder;
     this.resolver = resolver;
@@ -105,6 +117,7 @@ public final class GroupAnalyzer {
     ownAppends.clear();
     firstUnindexedOperation = from;
     ownReadValues = LongSets.EMPTY_SET;
+    countedVersions = IntSets.EMPTY_SET;
     int ordinal = 0;
     int previousRead = NONE;
     boolean isConsistent = true;
@@ -119,8 +132,12 @@ public final class GroupAnalyzer {
         if (!isInternallyConsistent(block, from, previousRead, operation)) {
           isConsistent = false;
           findings.addFinding(AnomalyType.INTERNAL, state, rank, 0, operation - from);
+          counter.countAnomaly(AnomalyType.INTERNAL, rank);
         }
-        if (!isConsistent && ordinal > 0 && findings.mayKeep(AnomalyType.MISSED_OWN_APPEND, rank)) {
+        if (!isConsistent
+            && ordinal > 0
+            && (counter.isCounted(AnomalyType.MISSED_OWN_APPEND)
+                || findings.mayKeep(AnomalyType.MISSED_OWN_APPEND, state.key, rank))) {
           checkOwnAppends(state, rank, block.elements, argument);
         }
         previousRead = operation;
@@ -132,6 +149,7 @@ public final class GroupAnalyzer {
         if (recorder.recordAppend(state, argument, append)
             && isReadIn(block, operation, argument)) {
           findings.addFinding(AnomalyType.FUTURE_READ, state, rank, 0, argument);
+          counter.countAnomaly(AnomalyType.FUTURE_READ, rank);
         }
       }
     }
@@ -148,7 +166,10 @@ public final class GroupAnalyzer {
         .filter(value -> !values.contains(value))
         .findFirst()
         .ifPresent(
-            value -> findings.addFinding(AnomalyType.MISSED_OWN_APPEND, state, rank, 0, value));
+            value -> {
+              findings.addFinding(AnomalyType.MISSED_OWN_APPEND, state, rank, 0, value);
+              counter.countAnomaly(AnomalyType.MISSED_OWN_APPEND, rank);
+            });
   }
 
   private void checkLostUpdate(KeyState state, long rank, int length) {
@@ -157,6 +178,11 @@ public final class GroupAnalyzer {
       state.addUpdater(length, rank);
     } else {
       findings.addFinding(AnomalyType.LOST_UPDATE, state, rank, firstUpdater, 0);
+      if (counter.isCounted(AnomalyType.LOST_UPDATE) && !countedVersions.contains(length)) {
+        countedVersions = countedVersions.isEmpty() ? new IntOpenHashSet(1) : countedVersions;
+        countedVersions.add(length);
+        counter.countAnomaly(AnomalyType.LOST_UPDATE, rank);
+      }
     }
   }
 

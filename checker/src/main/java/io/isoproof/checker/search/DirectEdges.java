@@ -1,0 +1,65 @@
+package io.isoproof.checker.search;
+
+import io.isoproof.checker.graph.DependencyGraph;
+import io.isoproof.checker.graph.EdgeKind;
+import io.isoproof.checker.graph.EdgeSink;
+import io.isoproof.checker.graph.Timeline;
+
+/**
+ * The edges between transactions, without auxiliary vertices, for the counts of one page.
+ *
+ * @param footprint receives the page of each vertex whose predecessors are read
+ */
+record DirectEdges(
+    DependencyGraph graph, Timeline timeline, boolean usesRealtime, SearchFootprint footprint) {
+  /** Each reader of an auxiliary vertex costs a step for each of its writers. */
+  private static final int MAX_AUXILIARY_READER_COUNT = 1024;
+
+  /** Passes the stored edges into {@code rank} to {@code sink}, in an unspecified order. */
+  void visitStoredEdges(long rank, EdgeSink sink) {
+    footprint.includePage(graph.getPageIndex(rank));
+    graph.visitPredecessors(
+        rank,
+        (source, target, kind) -> {
+          if (graph.isAuxiliary(source)) {
+            visitReaders(source, target, sink);
+          } else {
+            sink.acceptEdge(source, target, kind);
+          }
+        });
+  }
+
+  /** Returns the bit of {@link EdgeKind#REALTIME} if there is such an edge, and otherwise 0. */
+  int getRealtimeBit(long source, long target) {
+    return usesRealtime
+            && timeline.hasEnd(source)
+            && timeline.getEnd(source) < timeline.getPage(graph.getPageIndex(target)).maxStart()
+            && timeline.getEnd(source) < timeline.getStart(target)
+        ? 1 << EdgeKind.REALTIME
+        : 0;
+  }
+
+  /** Returns a bit for each {@link EdgeKind} from {@code source} to {@code target}. */
+  int findKinds(long source, long target) {
+    int[] kinds = {getRealtimeBit(source, target)};
+    visitStoredEdges(target, (other, _, kind) -> kinds[0] |= other == source ? 1 << kind : 0);
+    return kinds[0];
+  }
+
+  boolean isIndeterminate(long rank) {
+    return graph.getIndeterminateRanks().contains(rank);
+  }
+
+  /** Returns whether {@code rank} owns a cycle of itself and {@code other}. */
+  boolean ownsPair(long rank, long other) {
+    return isIndeterminate(rank) == isIndeterminate(other) ? rank < other : isIndeterminate(other);
+  }
+
+  private void visitReaders(long auxiliaryVertex, long writer, EdgeSink sink) {
+    footprint.includePage(graph.getPageIndex(auxiliaryVertex));
+    if (graph.countPredecessors(auxiliaryVertex) <= MAX_AUXILIARY_READER_COUNT) {
+      graph.visitPredecessors(
+          auxiliaryVertex, (reader, _, _) -> sink.acceptEdge(reader, writer, EdgeKind.READ_WRITE));
+    }
+  }
+}
