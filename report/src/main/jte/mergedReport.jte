@@ -24,6 +24,7 @@
   @if(!report.listProofFiles().isEmpty())
     <section id="anomalies">
       <h2>Anomalies</h2>
+      @template.anomalyCounts(totals = report.listAnomalyTotals())
       <ul>
         @for(CellResult cell : report.listCells())
           @for(ProofFile file : cell.shortestProofs())

@@ -7,6 +7,7 @@
   @if(!page.anomalies().isEmpty())
     <section id="anomalies">
       <h2>Anomalies</h2>
+      @template.anomalyCounts(totals = page.report().listAnomalyTotals())
       @for(AnomalyGroup group : page.anomalies())
         @template.anomalyGroup(group = group)
       @endfor

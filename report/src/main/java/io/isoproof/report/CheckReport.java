@@ -111,6 +111,17 @@ public record CheckReport(
   }
 
   @Override
+  public List<AnomalyTotal> listAnomalyTotals() {
+    return AnomalyTotal.sumCounts(
+        result().anomalyCounts(),
+        index ->
+            runLog
+                .findRunStart()
+                .map(start -> start.configuration().database().formatClusterName(index))
+                .orElse(null));
+  }
+
+  @Override
   public List<CellResult> listCells() {
     return List.of();
   }

@@ -69,7 +69,8 @@ public final class JunitXml {
     String suiteName = "isoproof." + report.findTestName().orElse("check");
     Map<String, String> properties = new LinkedHashMap<>();
     properties.put("Outcome", report.formatOutcome());
-    properties.putAll(report.describeRun());
+    properties.putAll(report.describeAnomalyTotals());
+properties.putAll(report.describeRun());
     return formatSuite(
         suiteName,
         report.findDetails().map(Timing::measureRun).orElse(Timing.UNKNOWN),
@@ -129,7 +130,8 @@ public final class JunitXml {
     CheckResult result = report.result();
     StringBuilder detail = new StringBuilder();
     result.gaps().forEach(gap -> detail.append(gap.description()).append('\n'));
-    report.listShortestProofs().forEach(file -> detail.append(report.explainProof(file)));
+    report.describeAnomalyTotals().forEach((label, total) -> detail.append(label).append(": ").append(total).append('\n'));
+report.listShortestProofs().forEach(file -> detail.append(report.explainProof(file)));
     report
         .findDetails()
         .map(UnplannedEvents::describeEvents)

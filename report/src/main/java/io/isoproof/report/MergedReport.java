@@ -195,6 +195,13 @@ public final class MergedReport implements Report {
   }
 
   @Override
+  public List<AnomalyTotal> listAnomalyTotals() {
+    return AnomalyTotal.mergeTotals(
+        streamResults().flatMap(cell -> cell.anomalyCounts().stream()),
+        cells.stream().allMatch(CellResult::hasResults) && result.gaps().isEmpty());
+  }
+
+  @Override
   public List<CellResult> listCells() {
     return cells;
   }

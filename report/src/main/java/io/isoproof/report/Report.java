@@ -41,7 +41,10 @@ public interface Report {
   /** Returns proofs of the anomalies that the checked models forbid, each type's shortest first. */
   List<ProofFile> listProofFiles();
 
-  /** Returns the names of the clusters of the proof, or none unless the run has several. */
+  /** Returns the counts of the anomalies that the checked models forbid, the largest first. */
+List<AnomalyTotal> listAnomalyTotals();
+
+/** Returns the names of the clusters of the proof, or none unless the run has several. */
   List<String> listClusterNames(ProofFile file);
 
   /** Returns the digest of every proof, by the path of its file. */
@@ -69,6 +72,13 @@ public interface Report {
         .modelVerdicts()
         .keySet()
         .containsAll(ConsistencyModel.listReportedModels(result().models()));
+  }
+
+  /** Returns the total of each forbidden type as a text, by its label. */
+  default Map<String, String> describeAnomalyTotals() {
+    Map<String, String> facts = new LinkedHashMap<>();
+    listAnomalyTotals().forEach(total -> facts.put("Total " + total.type(), total.formatSummary()));
+    return facts;
   }
 
   default boolean isRun() {

@@ -1,4 +1,5 @@
 package io.isoproof.report;
+import io.isoproof.checker.CountUnit;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
@@ -16,7 +17,7 @@ import io.isoproof.run.schedule.Keywords;
 import java.io.IOException;
 import java.util.function.Function;
 
-/** The spelling of verdicts and outcomes in results.json. */
+/** The spelling of verdicts, outcomes and units in results.json. */
 final class ResultsKeywords {
   private ResultsKeywords() {}
 
@@ -24,6 +25,7 @@ final class ResultsKeywords {
     SimpleModule module = new SimpleModule();
     addEnum(module, Verdict.class, ResultsKeywords::encodeVerdict);
     addEnum(module, Kind.class, Keywords::formatKeyword);
+addEnum(module, CountUnit.class, Keywords::formatKeyword);
     return module;
   }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record RunResults(
     @JsonProperty("valid?") Verdict verdict,
     List<AnomalyType> anomalyTypes,
+List<AnomalyTotal> anomalyCounts,
     List<ConsistencyModel> not,
     List<ConsistencyModel> alsoNot,
     RunOutcome.Kind outcome,
@@ -50,6 +51,7 @@ public record RunResults(
     return new RunResults(
         result.verdict(),
         sortByName(result.proofs().keySet()),
+report.listAnomalyTotals(),
         sortByName(result.violatedModels().not()),
         sortByName(result.violatedModels().alsoNot()),
         report.getKind(),

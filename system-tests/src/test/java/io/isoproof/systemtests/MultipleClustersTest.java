@@ -34,7 +34,7 @@ class MultipleClustersTest {
           .extracting(cluster -> cluster.has("proofs"))
           .containsExactly(false, true, false);
       assertThat(results.get("clusters").findValuesAsText("outcome"))
-          .containsExactly("undecided", "invalid", "undecided");
+          .containsExactly("valid", "invalid", "valid");
       assertThat(run.readLog().listSweeps().stream().flatMap(sweep -> sweep.nodes().stream()))
           .hasSize(3)
           .allMatch(node -> node.readKeyCount() > 0);

@@ -1,4 +1,5 @@
 package io.isoproof.run.outcome;
+import io.isoproof.checker.Verdict;
 
 import static java.util.stream.Collectors.joining;
 
@@ -20,8 +21,8 @@ import java.util.stream.Stream;
  * What the run found in one cluster under test. Findings about the whole run are not in it.
  *
  * @param readNodeCount the nodes that answered reads of the final sweep
- * @param historyValid whether the whole history has no gap and no anomaly. Otherwise a cluster
- *     without a finding is undecided, because only examples of an anomaly get a proof
+ * @param historyValid whether the checker has ruled out an anomaly in the cluster. Otherwise a cluster
+ *     without a finding is undecided
  */
 public record ClusterOutcome(
     String name,
@@ -84,7 +85,7 @@ public record ClusterOutcome(
             .flatMap(end -> end.nodes().stream())
             .filter(node -> node.readKeyCount() > 0)
             .count(),
-        result.gaps().isEmpty() && result.proofs().isEmpty(),
+        result.clusterVerdicts().get(clusterIndex) == Verdict.VALID,
         findings);
   }
 
