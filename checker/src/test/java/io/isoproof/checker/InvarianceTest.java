@@ -47,8 +47,12 @@ class InvarianceTest {
     return result.proofs().keySet().stream().filter(type -> !type.isCycle()).toList();
   }
 
+  private static List<AnomalyCount> listExactCounts(CheckResult result) {
+    return result.anomalyCounts().stream().filter(count -> count.unit() != CountUnit.OTHER_CYCLE).toList();
+  }
+
   @Test
-  void verdictsAndStatisticsDoNotDependOnBlockSizeOrTuning() {
+  void verdictsStatisticsAndCountsDoNotDependOnBlockSizeOrTuning() {
     Set<AnomalyType> seenTypes = EnumSet.noneOf(AnomalyType.class);
     for (long seed = 0; seed < SEED_COUNT; seed++) {
       List<RecordedTransaction> transactions = FaultyDatabase.generateHistory(seed, 60);
@@ -63,7 +67,8 @@ class InvarianceTest {
           .usingRecursiveComparison()
           .ignoringFields("dependencyCount", "staleReadCount")
           .isEqualTo(expected.statistics());
-      seenTypes.addAll(expected.proofs().keySet());
+      assertThat(listExactCounts(actual)).as("seed %d", seed).isEqualTo(listExactCounts(expected));
+seenTypes.addAll(expected.proofs().keySet());
     }
     assertThat(seenTypes).hasSizeGreaterThan(15);
   }

@@ -164,6 +164,17 @@ class MergedReportTest {
   }
 
   @Test
+  void anomalyCountsAreTheSumsOfTheCellsAndKeepTheirClusters() throws IOException {
+    MergedReport report = mergeCells(CellState.INVALID, CellState.VALID, CellState.INVALID);
+
+    JsonNode counts = readResults(directory).get("anomaly-counts");
+    assertThat(counts.at("/0/count").asLong()).isEqualTo(2);
+    assertThat(counts.findValuesAsText("cluster")).containsExactly("c1", "c3");
+    assertThat(List.of(TextReport.formatReport(report, directory), readPage().text(), readSuite().text()))
+        .allSatisfy(output -> assertThat(output).contains("at least 2 cycles"));
+  }
+
+  @Test
   void resultsHaveEveryFieldOfACellAndTheTotals() throws IOException {
     mergeCells(CellState.VALID, CellState.STUCK, CellState.UNHEALTHY);
 

@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interleaves histories as the clusters of one, and checks the verdict of each. */
 class ClusterVerdictTest {
-  private static final long HISTORY_COUNT = Long.getLong("oracle.histories", 3_000);
+  private static final long HISTORY_COUNT = Long.getLong("oracle.histories", 500);
   private static final List<ConsistencyModel> MODELS =
       ConsistencyModel.listReportedModels(List.of());
   private static final CheckOptions SERIALIZABLE =

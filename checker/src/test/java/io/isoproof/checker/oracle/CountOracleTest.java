@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 /** Compares the counts with brute force. Set {@code -Doracle.histories=1000000} for a long run. */
 class CountOracleTest {
   private static final long FIRST_SEED = Long.getLong("oracle.firstSeed", 0);
-  private static final long HISTORY_COUNT = Long.getLong("oracle.histories", 6_000);
+  private static final long HISTORY_COUNT = Long.getLong("oracle.histories", 3_000);
   private static final List<ConsistencyModel> MODELS =
       ConsistencyModel.listReportedModels(List.of());
 

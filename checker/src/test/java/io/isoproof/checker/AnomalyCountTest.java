@@ -1,0 +1,127 @@
+package io.isoproof.checker;
+
+import static io.isoproof.checker.Histories.ALL_MODELS;
+import static io.isoproof.checker.Histories.parseHistory;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.isoproof.history.HistorySource;
+import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.MicroOperation;
+import io.isoproof.history.Outcome;
+import io.isoproof.history.RecordedTransaction;
+import io.isoproof.history.Timing;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.ConsistencyModel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The oracle's histories are too small for these properties of the counts. */
+class AnomalyCountTest {
+  @Test
+  void intervalsDoubleUntilAtMost128HaveAnAnomaly() {
+    List<RecordedTransaction> history = new ArrayList<>();
+    for (long second = 0; second < 1_000; second++) {
+      history.add(createFailedAppend(second, second * 1_000_000, "steady"));
+    }
+    history.add(createFailedAppend(1_000, 999_999_999, "rare"));
+    history.add(createFailedAppend(1_001, Timing.UNKNOWN, "rare"));
+    history.add(
+        RecordedTransaction.of(
+            "reader",
+            0,
+            Outcome.OK,
+            LongStream.range(0, history.size())
+                .<MicroOperation>mapToObj(key -> new MicroOperation.Read(key, List.of(1L)))
+                .toList(),
+            Timing.of(0, 1)));
+
+    List<AnomalyCount> counts =
+        Checker.check(new InMemoryHistory(history, 100, List.of()), ALL_MODELS).anomalyCounts();
+
+    assertThat(counts)
+        .extracting(AnomalyCount::node, AnomalyCount::count, AnomalyCount::intervalSeconds)
+        .containsExactly(tuple("rare", 2L, 1L), tuple("steady", 1_000L, 8L));
+    assertThat(counts.getFirst().countsBySecond()).isEqualTo(Map.of(999L, 1L));
+    assertThat(counts.getLast().countsBySecond())
+        .hasSize(125)
+        .allSatisfy((second, count) -> assertThat(List.of(second % 8, count)).containsExactly(0L, 8L));
+  }
+
+  @Test
+  void disjointLongForksAreEachCountedOnce() {
+    List<String> lines = new ArrayList<>();
+    for (String keys : List.of("ab", "cd", "ef")) {
+      for (String line : List.of("aX1", "aY1", "rX1 rY", "rX rY1", "rX rY1")) {
+        lines.add(line.replace('X', keys.charAt(0)).replace('Y', keys.charAt(1)));
+      }
+    }
+
+    CheckResult result =
+        Checker.check(
+            parseHistory(lines.toArray(String[]::new)),
+            CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION));
+
+    assertThat(result.anomalyCounts())
+        .extracting(
+            AnomalyCount::type, AnomalyCount::unit, AnomalyCount::count, AnomalyCount::exact)
+        .containsExactly(tuple(AnomalyType.G_NONADJACENT_ITEM, CountUnit.OTHER_CYCLE, 3L, false));
+  }
+
+  @Test
+  void lossesOfUnconfirmedKeysCountOnceOneIsProven() {
+    String[] lines = {"ax1 ay1 @0-1", "ay2 @0-1", "sweep-routed rx ry @2-3", "sweep rx @4-5"};
+
+    assertThat(listLostWrites(lines)).containsExactly(List.of(3L, true));
+    assertThat(listLostWrites(lines[0], lines[1], lines[2])).isEmpty();
+    assertThat(listLostWrites(lines[0], lines[1], lines[3])).containsExactly(List.of(1L, false));
+  }
+
+  @Test
+  void liveCheckHasTheCountsOfTheBlocksSoFar() {
+    HistorySource history =
+        new GrowingHistory(
+            new InMemoryHistory(
+                Histories.parseTransactions(
+                    "fail ax1", "rx1", "ay1 rz1", "az1 ry1", "fail aw1", "rw1", "rv", "rv"),
+                2,
+                List.of()));
+    List<Map<AnomalyType, Long>> totals = new ArrayList<>();
+
+    try (LiveCheck check = new LiveCheck(history, ALL_MODELS, Histories.MINIMAL_TUNING)) {
+      for (history.refresh(); !history.isComplete(); history.refresh()) {
+        check.analyzeNewBlocks();
+        totals.add(check.countAnomalies());
+      }
+    }
+
+    assertThat(totals)
+        .containsExactly(
+            Map.of(AnomalyType.G1A, 1L),
+            Map.of(AnomalyType.G1A, 1L, AnomalyType.G1C, 1L),
+            Map.of(AnomalyType.G1A, 2L, AnomalyType.G1C, 1L));
+  }
+
+  private static List<List<Object>> listLostWrites(String... lines) {
+    CheckOptions options = CheckOptions.forModels(ConsistencyModel.READ_COMMITTED);
+    return Checker.check(parseHistory(lines), options).anomalyCounts().stream()
+        .map(count -> List.<Object>of(count.count(), count.exact()))
+        .toList();
+  }
+
+  private static RecordedTransaction createFailedAppend(long key, long wallMicros, String node) {
+    return new RecordedTransaction(
+        "t" + key,
+        key,
+        Outcome.FAIL,
+        false,
+        List.of(new MicroOperation.Append(key, 1)),
+        new Timing(0, 0, 1, wallMicros, 1),
+        node,
+        null,
+        null);
+  }
+}
