@@ -302,7 +302,7 @@ class CheckOutcomeTest {
                 ConsistencyModel.STRICT_SERIALIZABLE,
                 Verdict.VALID),
             List.of(),
-            null);
+            null, Map.of(0, Verdict.VALID), List.of());
     return CheckOutcome.decideOutcome(result, run.createLog());
   }
 
