@@ -138,7 +138,9 @@ final class CheckPipeline implements AutoCloseable {
     return resultFactory.addProofs(result, proofs);
   }
 
-  /** Returns whether {@code result} has the type of {@code proof}, and passes none of its clusters. */
+  /**
+   * Returns whether {@code result} has the type of {@code proof}, and passes none of its clusters.
+   */
   boolean isRedundant(Proof proof, CheckResult result) {
     return result.proofs().containsKey(proof.type())
         && graph.getClusters().selectClusters(List.of(proof)).stream()

@@ -48,7 +48,8 @@ class AnomalyCountTest {
     assertThat(counts.getFirst().countsBySecond()).isEqualTo(Map.of(999L, 1L));
     assertThat(counts.getLast().countsBySecond())
         .hasSize(125)
-        .allSatisfy((second, count) -> assertThat(List.of(second % 8, count)).containsExactly(0L, 8L));
+        .allSatisfy(
+            (second, count) -> assertThat(List.of(second % 8, count)).containsExactly(0L, 8L));
   }
 
   @Test

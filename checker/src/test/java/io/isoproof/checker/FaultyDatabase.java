@@ -73,7 +73,8 @@ final class FaultyDatabase {
       getList(append.key()).add(append.value());
     }
     long time = index * 10L - (triggerDefect(Defect.EARLY_INTERVAL) ? 60 : 0);
-    Timing timing = new Timing(0, time - random.nextInt(30), time + random.nextInt(30), index * 1_000_000L, 1);
+    Timing timing =
+        new Timing(0, time - random.nextInt(30), time + random.nextInt(30), index * 1_000_000L, 1);
     transactions.add(
         RecordedTransaction.of("t" + index, random.nextInt(8), outcome, operations, timing));
   }

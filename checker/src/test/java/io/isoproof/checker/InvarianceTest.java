@@ -48,7 +48,9 @@ class InvarianceTest {
   }
 
   private static List<AnomalyCount> listExactCounts(CheckResult result) {
-    return result.anomalyCounts().stream().filter(count -> count.unit() != CountUnit.OTHER_CYCLE).toList();
+    return result.anomalyCounts().stream()
+        .filter(count -> count.unit() != CountUnit.OTHER_CYCLE)
+        .toList();
   }
 
   @Test
@@ -68,7 +70,7 @@ class InvarianceTest {
           .ignoringFields("dependencyCount", "staleReadCount")
           .isEqualTo(expected.statistics());
       assertThat(listExactCounts(actual)).as("seed %d", seed).isEqualTo(listExactCounts(expected));
-seenTypes.addAll(expected.proofs().keySet());
+      seenTypes.addAll(expected.proofs().keySet());
     }
     assertThat(seenTypes).hasSizeGreaterThan(15);
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -42,9 +43,9 @@ public record AnomalyTotal(AnomalyType type, long count, boolean exact, List<Gro
       long count,
       boolean exact,
       long intervalMillis,
-      Map<Long, Long> countsByTimeMillis) {
+      SortedMap<Long, Long> countsByTimeMillis) {
     private static Group convertCount(AnomalyCount count, @Nullable String cluster) {
-      Map<Long, Long> countsByTime = new TreeMap<>();
+      SortedMap<Long, Long> countsByTime = new TreeMap<>();
       count
           .countsBySecond()
           .forEach((second, value) -> countsByTime.put(TimeUnit.SECONDS.toMillis(second), value));

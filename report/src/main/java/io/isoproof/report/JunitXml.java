@@ -70,7 +70,7 @@ public final class JunitXml {
     Map<String, String> properties = new LinkedHashMap<>();
     properties.put("Outcome", report.formatOutcome());
     properties.putAll(report.describeAnomalyTotals());
-properties.putAll(report.describeRun());
+    properties.putAll(report.describeRun());
     return formatSuite(
         suiteName,
         report.findDetails().map(Timing::measureRun).orElse(Timing.UNKNOWN),
@@ -130,8 +130,10 @@ properties.putAll(report.describeRun());
     CheckResult result = report.result();
     StringBuilder detail = new StringBuilder();
     result.gaps().forEach(gap -> detail.append(gap.description()).append('\n'));
-    report.describeAnomalyTotals().forEach((label, total) -> detail.append(label).append(": ").append(total).append('\n'));
-report.listShortestProofs().forEach(file -> detail.append(report.explainProof(file)));
+    report
+        .describeAnomalyTotals()
+        .forEach((label, total) -> detail.append(label).append(": ").append(total).append('\n'));
+    report.listShortestProofs().forEach(file -> detail.append(report.explainProof(file)));
     report
         .findDetails()
         .map(UnplannedEvents::describeEvents)

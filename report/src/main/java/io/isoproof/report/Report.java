@@ -42,9 +42,9 @@ public interface Report {
   List<ProofFile> listProofFiles();
 
   /** Returns the counts of the anomalies that the checked models forbid, the largest first. */
-List<AnomalyTotal> listAnomalyTotals();
+  List<AnomalyTotal> listAnomalyTotals();
 
-/** Returns the names of the clusters of the proof, or none unless the run has several. */
+  /** Returns the names of the clusters of the proof, or none unless the run has several. */
   List<String> listClusterNames(ProofFile file);
 
   /** Returns the digest of every proof, by the path of its file. */

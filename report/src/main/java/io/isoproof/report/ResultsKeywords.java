@@ -1,5 +1,4 @@
 package io.isoproof.report;
-import io.isoproof.checker.CountUnit;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
@@ -11,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.checker.CountUnit;
 import io.isoproof.checker.Verdict;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.Keywords;
@@ -25,7 +25,7 @@ final class ResultsKeywords {
     SimpleModule module = new SimpleModule();
     addEnum(module, Verdict.class, ResultsKeywords::encodeVerdict);
     addEnum(module, Kind.class, Keywords::formatKeyword);
-addEnum(module, CountUnit.class, Keywords::formatKeyword);
+    addEnum(module, CountUnit.class, Keywords::formatKeyword);
     return module;
   }
 

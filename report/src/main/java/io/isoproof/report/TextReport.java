@@ -44,7 +44,9 @@ public final class TextReport {
     CheckStatistics statistics = result.statistics();
     lines.add(report.historyPath() + ": " + report.formatOutcome());
     lines.add("  " + result.reason());
-report.describeAnomalyTotals().forEach((label, total) -> lines.add("  " + label + ": " + total));
+    report
+        .describeAnomalyTotals()
+        .forEach((label, total) -> lines.add("  " + label + ": " + total));
     if (!result.models().isEmpty()) {
       lines.add("  Models checked: " + Formats.joinNames(result.models()));
     }

@@ -11,7 +11,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.jsoup.Jsoup;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,7 +72,7 @@ class AnomalyTotalTest {
 
     assertThat(report.listAnomalyTotals())
         .extracting(AnomalyTotal::formatTotal)
-        .isEqualTo(List.of("at least 1 read"));
+        .containsExactly("at least 1 read", "at least 1 cycle");
   }
 
   @Test

@@ -170,7 +170,9 @@ class MergedReportTest {
     JsonNode counts = readResults(directory).get("anomaly-counts");
     assertThat(counts.at("/0/count").asLong()).isEqualTo(2);
     assertThat(counts.findValuesAsText("cluster")).containsExactly("c1", "c3");
-    assertThat(List.of(TextReport.formatReport(report, directory), readPage().text(), readSuite().text()))
+    assertThat(
+            List.of(
+                TextReport.formatReport(report, directory), readPage().text(), readSuite().text()))
         .allSatisfy(output -> assertThat(output).contains("at least 2 cycles"));
   }
 

@@ -36,13 +36,14 @@ class MultipleClustersTest {
       assertThat(results.get("clusters").findValuesAsText("outcome"))
           .containsExactly("valid", "invalid", "valid");
       assertThat(results.get("anomaly-counts").findValuesAsText("cluster")).containsOnly("c2");
-assertThat(results.get("anomaly-counts").findValuesAsText("node")).containsOnly("c2n1");
-assertThat(run.readLog().listSweeps().stream().flatMap(sweep -> sweep.nodes().stream()))
+      assertThat(results.get("anomaly-counts").findValuesAsText("node")).containsOnly("c2n1");
+      assertThat(run.readLog().listSweeps().stream().flatMap(sweep -> sweep.nodes().stream()))
           .hasSize(3)
           .allMatch(node -> node.readKeyCount() > 0);
       assertThat(Files.readString(run.getDirectory().resolve("junit.xml")))
           .contains(
-              "In cluster c2:", "name=\"cluster c2\"><failure", "Total G-single-item-realtime").doesNotContain("name=\"cluster c3\"><skipped");
+              "In cluster c2:", "name=\"cluster c2\"><failure", "Total G-single-item-realtime")
+          .doesNotContain("name=\"cluster c3\"><skipped");
       assertThat(Files.readString(run.getDirectory().resolve("report.html")))
           .contains("<strong>cluster c2</strong>", "<tr id=\"cluster-c3\">");
     }

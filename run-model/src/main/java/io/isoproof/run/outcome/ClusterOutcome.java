@@ -1,11 +1,11 @@
 package io.isoproof.run.outcome;
-import io.isoproof.checker.Verdict;
 
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.isoproof.checker.CheckResult;
+import io.isoproof.checker.Verdict;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  * What the run found in one cluster under test. Findings about the whole run are not in it.
  *
  * @param readNodeCount the nodes that answered reads of the final sweep
- * @param historyValid whether the checker has ruled out an anomaly in the cluster. Otherwise a cluster
- *     without a finding is undecided
+ * @param historyValid whether the checker has ruled out an anomaly in the cluster. Otherwise a
+ *     cluster without a finding is undecided
  */
 public record ClusterOutcome(
     String name,

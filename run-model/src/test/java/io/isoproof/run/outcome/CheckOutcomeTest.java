@@ -302,7 +302,9 @@ class CheckOutcomeTest {
                 ConsistencyModel.STRICT_SERIALIZABLE,
                 Verdict.VALID),
             List.of(),
-            null, Map.of(0, Verdict.VALID), List.of());
+            null,
+            Map.of(0, Verdict.VALID),
+            List.of());
     return CheckOutcome.decideOutcome(result, run.createLog());
   }
 
