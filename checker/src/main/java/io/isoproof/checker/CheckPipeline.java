@@ -110,8 +110,9 @@ final class CheckPipeline implements AutoCloseable {
   CheckResult finishCheck() {
     inference.consumeBlocks();
     Optional<String> digestMismatch = inference.finishHistory();
-    // The counts precede the edges that only some verdicts need, so no other model affects them.
     searchGraph();
+    // The counts precede the edges that only some verdicts need, so no other model affects them.
+    countCycles();
     List<Gap> gaps = history.getGaps();
     ProofSearch.Result found = proofSearch.collectFinalProofs(!gaps.isEmpty());
     UnknownReasons reasons =
@@ -177,8 +178,14 @@ final class CheckPipeline implements AutoCloseable {
   /** Returns the result for what was analyzed so far, without what needs the whole history. */
   CheckResult computeInterimResult() {
     searchGraph();
+    countCycles();
     return resultFactory.createInterimResult(
         proofSearch.collectInterimProofs(), history.getGaps(), computeStatistics());
+  }
+
+  /** Updates the counts of cycles to the last search. */
+  void countCycles() {
+    cycleCounter.updatePages();
   }
 
   /** See {@link AnomalyCounter#sumByType}. */
@@ -232,6 +239,5 @@ final class CheckPipeline implements AutoCloseable {
   private void searchGraph() {
     inference.publishGraph();
     search.updatePages();
-    cycleCounter.updatePages();
   }
 }

@@ -65,6 +65,10 @@ public final class LiveCheck implements AutoCloseable {
     if (hasUnsearchedBlocks && isSearchDue) {
       hasUnsearchedBlocks = false;
       reportProofs(pipeline.findInterimProofs());
+      // The sweep can change a page several times, and each recount would delay the verdict.
+      if (!hasWorkloadEnded()) {
+        pipeline.countCycles();
+      }
       nextSearchNanos = System.nanoTime() + (System.nanoTime() - startNanos) * SEARCH_PAUSE_FACTOR;
     }
     return pollInterval;
@@ -115,9 +119,8 @@ public final class LiveCheck implements AutoCloseable {
   }
 
   /**
-   * Returns how many anomalies of each forbidden type the last search and the blocks before it
-   * have, without further work. A count of cycles can still decrease, if it rests on the predicted
-   * order of unread appends.
+   * Returns the number of anomalies of each forbidden type so far, without further work. Cycles are
+   * counted until the workload ends, and some may rest on the predicted order of unread appends.
    */
   public Map<AnomalyType, Long> countAnomalies() {
     return pipeline.countAnomalies();

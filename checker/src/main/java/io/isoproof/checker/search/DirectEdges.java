@@ -29,12 +29,12 @@ record DirectEdges(
         });
   }
 
-  /** Returns the bit of {@link EdgeKind#REALTIME} if there is such an edge, and otherwise 0. */
-  int getRealtimeBit(long source, long target) {
+  /** Returns the bit of {@link EdgeKind#REALTIME} if the two are in that order, or else 0. */
+  int getRealtimeBit(long earlier, long later) {
     return usesRealtime
-            && timeline.hasEnd(source)
-            && timeline.getEnd(source) < timeline.getPage(graph.getPageIndex(target)).maxStart()
-            && timeline.getEnd(source) < timeline.getStart(target)
+            && timeline.hasEnd(earlier)
+            && timeline.getEnd(earlier) < timeline.getPage(graph.getPageIndex(later)).maxStart()
+            && timeline.getEnd(earlier) < timeline.getStart(later)
         ? 1 << EdgeKind.REALTIME
         : 0;
   }
