@@ -35,10 +35,16 @@ class ConformanceNodesTest {
   }
 
   @Test
+  void refusesAMainProcessThatDoesNotOwnThePort() throws Exception {
+    String output = runConformance(254, "start-command: " + SERVER + " & wait");
+
+    assertThat(output).contains("main process", "exec", "pid-command", "supervisor");
+  }
+
+  @Test
   @Requires(Prerequisite.ROOT)
   void nodeOfAnotherUserReachesItsDirectory() throws Exception {
-    String output =
-        runConformance(0, "start-command: exec setpriv --reuid=nobody " + SERVER + " --save ''");
+    String output = runConformance(0, "start-command: " + SERVER, "run-as: nobody");
 
     assertThat(output).contains("20 of 20 checks passed");
   }
