@@ -26,7 +26,7 @@ class PatroniExampleTest {
             "synchronous",
             "--duration=1h",
             "--set=faults={schedule: [{at: 3s, duration: 15s, kind: partition, target: primaries},"
- + " {at: 35s, duration: 3s, kind: restart, target: primaries}]}")) {
+                + " {at: 35s, duration: 3s, kind: restart, target: primaries}]}")) {
       run.awaitStatus("the last heal", _ -> run.readProgress().contains("fault 2 healed"));
       run.stopAfterCoverage();
 
