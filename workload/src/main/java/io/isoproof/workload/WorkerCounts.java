@@ -49,7 +49,16 @@ public record WorkerCounts(
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record ShapeCounts(
-      int shapeIndex, long okCount, long conflictCount, long failCount, long indeterminateCount) {}
+      int shapeIndex, long okCount, long conflictCount, long failCount, long indeterminateCount) {
+    public ShapeCounts addCounts(ShapeCounts other) {
+      return new ShapeCounts(
+          shapeIndex,
+          okCount + other.okCount,
+          conflictCount + other.conflictCount,
+          failCount + other.failCount,
+          indeterminateCount + other.indeterminateCount);
+    }
+  }
 
   /**
    * The transactions that committed on one node.
@@ -57,7 +66,11 @@ public record WorkerCounts(
    * @param replicaOkCount the part of {@code okCount} that the node ran as a replica
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record NodeCounts(String node, long okCount, long replicaOkCount) {}
+  public record NodeCounts(String node, long okCount, long replicaOkCount) {
+    public NodeCounts addCounts(NodeCounts other) {
+      return new NodeCounts(node, okCount + other.okCount, replicaOkCount + other.replicaOkCount);
+    }
+  }
 
   /** Returns the last time at which the process is known to have run. */
   public long computeRunningEndMillis() {

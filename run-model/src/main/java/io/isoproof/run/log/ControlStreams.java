@@ -5,7 +5,6 @@ import io.isoproof.history.digest.DigestRecord;
 import io.isoproof.recorder.protocol.StreamIds;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
-import io.isoproof.run.log.ControlRecord.CountsRecorded;
 import io.isoproof.workload.WorkerCounts;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import java.util.stream.Stream;
 /** Decodes the control records of a history. An instance decodes each only once. Thread-safe. */
 public final class ControlStreams {
   private final Map<String, ControlRecord> recordsByJson = new ConcurrentHashMap<>();
+  private final CountsDecoder countsDecoder = new CountsDecoder();
 
   /** Returns the coordinators' records, by epoch and position, and then the workers'. */
   public static List<ControlRecord> readRecords(HistorySource history) {
@@ -28,12 +28,16 @@ public final class ControlStreams {
   /** As {@link #readRecords}. For a growing history, it decodes only the new records. */
   public List<ControlRecord> decodeRecords(HistorySource history) {
     Map<Integer, List<String>> streams = new HashMap<>();
-    List<io.isoproof.history.ControlRecord> workerRecords = new ArrayList<>();
+    Map<Integer, List<io.isoproof.history.ControlRecord>> countsByStream = new HashMap<>();
+    List<ControlRecord> activities = new ArrayList<>();
     for (var record : history.getControlRecords()) {
       if (StreamIds.isControl(record.stream())) {
         streams.computeIfAbsent(record.stream(), _ -> new ArrayList<>()).add(record.json());
+      } else if (WorkerCounts.isCountsRecord(record.json())) {
+        countsByStream.computeIfAbsent(record.stream(), _ -> new ArrayList<>()).add(record);
       } else if (!DigestRecord.isDigestRecord(record)) {
-        workerRecords.add(record);
+        activities.add(
+            new ActivityRecorded(record.stream(), WorkerActivity.decodeJson(record.json())));
       }
     }
     SortedMap<Integer, List<String>> streamsByEpoch = new TreeMap<>();
@@ -48,14 +52,8 @@ public final class ControlStreams {
     return Stream.concat(
             streamsByEpoch.values().stream().flatMap(List::stream).toList().parallelStream()
                 .map(json -> recordsByJson.computeIfAbsent(json, ControlRecord::decodeJson)),
-            workerRecords.parallelStream().map(ControlStreams::decodeWorkerRecord))
+            Stream.concat(countsDecoder.decodeStreams(countsByStream.values()).stream(), activities.stream()))
         .toList();
-  }
-
-  private static ControlRecord decodeWorkerRecord(io.isoproof.history.ControlRecord record) {
-    return WorkerCounts.isCountsRecord(record.json())
-        ? new CountsRecorded(record.stream(), WorkerCounts.decodeJson(record.json()))
-        : new ActivityRecorded(record.stream(), WorkerActivity.decodeJson(record.json()));
   }
 
   /** Returns whether an export carries {@code json} instead of its run's log. */

@@ -17,6 +17,9 @@ final class IntervalSet {
     for (Map.Entry<Long, Long> next = startByEndMillis.ceilingEntry(startMillis);
         next != null && next.getValue() <= endMillis;
         next = startByEndMillis.ceilingEntry(startMillis)) {
+      if (next.getValue() <= startMillis && next.getKey() >= endMillis) {
+        return;
+      }
       startByEndMillis.remove(next.getKey());
       startMillis = Math.min(startMillis, next.getValue());
       endMillis = Math.max(endMillis, next.getKey());
