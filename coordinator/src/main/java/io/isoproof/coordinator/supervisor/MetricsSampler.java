@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Logs one {@link MetricsSample} a second. Owned by the event loop. */
 public final class MetricsSampler {
+  private static final long NOTICE_DELAY_MILLIS = 5_000;
+
   private final RunContext context;
   private final WorkloadMetrics workload;
   private final RecorderSupervisor recorders;
   private final ResourceUsage resourceUsage;
   private final Throttle errorThrottle;
   private long workloadStartMillis;
+  private long samplingStartMillis;
   private long lastSampleMillis;
   private long millisWithoutCommit;
   private boolean sampling;
@@ -44,6 +47,7 @@ public final class MetricsSampler {
   public void startSampling(long elapsedMillis) {
     sampling = true;
     lastSampleMillis = context.getClockMillis();
+    samplingStartMillis = lastSampleMillis;
     workloadStartMillis = lastSampleMillis - elapsedMillis;
   }
 
@@ -86,7 +90,21 @@ public final class MetricsSampler {
     millisWithoutCommit = sample.okCount() > 0 ? 0 : millisWithoutCommit + sample.intervalMillis();
     workload
         .takeLastError()
-        .filter(_ -> millisWithoutCommit > 5_000 && errorThrottle.tryAcquire())
+        .filter(_ -> millisWithoutCommit > NOTICE_DELAY_MILLIS && errorThrottle.tryAcquire())
         .ifPresent(error -> context.printMessage("no transaction commits; last error: " + error));
+    reportStaleCounts();
+  }
+
+  /** The counts come through the agents, so they stop although the workers may still commit. */
+  private void reportStaleCounts() {
+    long silenceMillis =
+        context.getClockMillis() - Math.max(samplingStartMillis, workload.getLastStatusMillis());
+    if (silenceMillis > NOTICE_DELAY_MILLIS + context.fleet().getReportDelayMillis()
+        && getElapsedMillis() < context.getConfiguration().duration().toMillis()
+        && errorThrottle.tryAcquire()) {
+      context.printMessage(
+          "no worker process has reported for %d s, so the progress omits what they did since"
+              .formatted(silenceMillis / 1_000));
+    }
   }
 }

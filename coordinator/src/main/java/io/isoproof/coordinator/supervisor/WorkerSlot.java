@@ -36,6 +36,9 @@ public final class WorkerSlot {
   /** Three incarnations, each with twice the time of the last, fit in {@code timeouts.startup}. */
   private static final int STARTUP_TIMEOUT_DIVISOR = 8;
 
+  /** An idle JVM uses less than this percentage of a core, and one that starts uses more. */
+  private static final int MIN_STARTING_CPU_PERCENT = 1;
+
   private final RunContext context;
   private final int index;
   private final String name;
@@ -60,6 +63,9 @@ public final class WorkerSlot {
 
   /** When the process last printed a status, or had a known reason not to. */
   private long silenceStartMillis;
+
+  /** The process's CPU time when that last showed progress. */
+  private long progressCpuMillis;
 
   /** How many incarnations in a row have missed their start timeout. */
   private int startTimeoutCount;
@@ -294,9 +300,9 @@ public final class WorkerSlot {
   }
 
   /**
-   * Returns whether the process runs or is being launched, but has been silent for too long before
-   * its first status or before its cluster's start. Each successor gets twice the time, because it
-   * may only be slow.
+   * Returns whether the process runs or is being launched, but has been silent and idle for too
+   * long before its first status or before its cluster's start. Each successor gets twice the time,
+   * because it may only be slow.
    */
   boolean pollStartTimeout() {
     long nowMillis = context.getClockMillis();
@@ -305,7 +311,8 @@ public final class WorkerSlot {
         Math.max(
             context.getTimeouts().agent().toMillis(),
             isLaunching ? 0 : context.getTimeouts().startup().toMillis() / STARTUP_TIMEOUT_DIVISOR);
-    if (agentName == null
+    if (pollCpuProgress(timeoutMillis)
+        || agentName == null
         || !(isLaunching || context.fleet().isProcessRunning(agentName, name))
         || (status != null && context.clusters().isStarted(getClusterIndex()))) {
       silenceStartMillis = nowMillis;
@@ -315,6 +322,25 @@ public final class WorkerSlot {
       return true;
     }
     return false;
+  }
+
+  /**
+   * Returns whether the process has used more CPU time than an idle one does in {@code
+   * timeoutMillis}, as it does if it only shares its cores with many others. One that has used
+   * {@code timeoutMillis} in all is in an endless loop.
+   */
+  private boolean pollCpuProgress(long timeoutMillis) {
+    long cpuMillis =
+        findReadyAgent()
+            .flatMap(agent -> agent.findProcess(name))
+            .map(ProcessStatus::cpuMillis)
+            .orElse(progressCpuMillis);
+    progressCpuMillis = Math.min(progressCpuMillis, cpuMillis); // A new incarnation starts at 0.
+    if (100 * (cpuMillis - progressCpuMillis) < MIN_STARTING_CPU_PERCENT * timeoutMillis) {
+      return false;
+    }
+    progressCpuMillis = cpuMillis;
+    return cpuMillis < timeoutMillis;
   }
 
   /** A local run has no other machine, and a second request would wait for the same disk. */

@@ -47,6 +47,7 @@ final class WorkloadMetrics {
   private Counts expiredTotal = Counts.ZERO;
   private Counts sampledTotal = Counts.ZERO;
   private @Nullable String lastError;
+  private long lastStatusMillis = Long.MIN_VALUE;
 
   /** The predecessor's last total and all growth since. It includes streams that report no more. */
   private long minRecordedTotal;
@@ -62,6 +63,7 @@ final class WorkloadMetrics {
   }
 
   void addStatus(WorkerStatus status, long nowMillis) {
+    lastStatusMillis = nowMillis;
     Counts counts = new Counts(status.okCount(), status.failCount(), status.indeterminateCount());
     boolean isFirstAfterTakeover =
         !countsByStream.containsKey(status.streamId())
@@ -82,6 +84,10 @@ final class WorkloadMetrics {
     if (status.lastError() != null) {
       lastError = status.lastError();
     }
+  }
+
+  long getLastStatusMillis() {
+    return lastStatusMillis;
   }
 
   long getRecordedCount(int streamId) {

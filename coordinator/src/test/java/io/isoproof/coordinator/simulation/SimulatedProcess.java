@@ -28,6 +28,10 @@ abstract class SimulatedProcess {
 
   private final long readyMillis;
   private Integer exitCode;
+
+  /** An idle process uses 1. */
+  int cpuMillisPerTick = 1;
+
   private long cpuMillis;
 
   SimulatedProcess(SimulatedMachine machine, String name) {
@@ -60,7 +64,7 @@ abstract class SimulatedProcess {
 
   final void runTick() {
     if (isRunning()) {
-      cpuMillis++;
+      cpuMillis += cpuMillisPerTick;
       processTick();
     }
   }

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How a start or a pause of the only worker process affects the longest outage. */
 class WorkerStartScenarioTest extends SweepScenario {
@@ -98,6 +101,41 @@ class WorkerStartScenarioTest extends SweepScenario {
     run.awaitEnd();
 
     assertThat(earlyStopMillis).as(simulator::formatTrace).hasSize(1);
+  }
+
+  /** The start takes 60 s, and its timeout is 22.5 s. A tick has 200 ms. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "10, false", "200, true"})
+  void silentProcessIsReplacedOnlyIfItIsIdleOrInAnEndlessLoop(
+      int cpuMillisPerTick, boolean expectsReplacement) {
+    startRun(DatabaseDefect.NONE);
+    fleet.machines.forEach(machine -> machine.workerStartupMillis = 60_000);
+    runWhen(
+        () -> !fleet.listProcesses(SimulatedWorker.class).isEmpty(),
+        () -> {
+          fleet.listProcesses(SimulatedWorker.class).getFirst().cpuMillisPerTick = cpuMillisPerTick;
+          fleet.machines.forEach(machine -> machine.workerStartupMillis = 0);
+        });
+
+    awaitOutcome(RunOutcome.Kind.VALID);
+
+    assertThat(run.readLog().getWorkerAssignments())
+        .as(simulator::formatTrace)
+        .hasSize(expectsReplacement ? 2 : 1);
+  }
+
+  @Test
+  void progressSaysThatItsCountsAreStaleWhileNoProcessReports() {
+    startRun(DatabaseDefect.NONE);
+    scheduleAction(2_000, () -> setWorkerAgentHung(true));
+    scheduleAction(12_000, () -> setWorkerAgentHung(false));
+
+    assertThat(awaitLongestOutageMillis()).isLessThan(1_000);
+    assertThat(simulator.formatTrace()).containsOnlyOnce("no worker process has reported for");
+  }
+
+  private void setWorkerAgentHung(boolean hung) {
+    fleet.listProcesses(SimulatedWorker.class).getFirst().machine.getAgent().hung = hung;
   }
 
   private void scheduleAction(int elapsedMillis, Runnable action) {

@@ -52,7 +52,8 @@ public final class ControlStreams {
     return Stream.concat(
             streamsByEpoch.values().stream().flatMap(List::stream).toList().parallelStream()
                 .map(json -> recordsByJson.computeIfAbsent(json, ControlRecord::decodeJson)),
-            Stream.concat(countsDecoder.decodeStreams(countsByStream.values()).stream(), activities.stream()))
+            Stream.concat(
+                countsDecoder.decodeStreams(countsByStream.values()).stream(), activities.stream()))
         .toList();
   }
 

@@ -65,7 +65,9 @@ final class CountsDecoder {
     Map<Integer, ShapeCounts> shapes = new TreeMap<>();
     Map<String, NodeCounts> nodes = new TreeMap<>();
     for (WorkerCounts counts : group) {
-      counts.shapes().forEach(shape -> shapes.merge(shape.shapeIndex(), shape, ShapeCounts::addCounts));
+      counts
+          .shapes()
+          .forEach(shape -> shapes.merge(shape.shapeIndex(), shape, ShapeCounts::addCounts));
       counts.nodes().forEach(node -> nodes.merge(node.node(), node, NodeCounts::addCounts));
     }
     return new WorkerCounts(

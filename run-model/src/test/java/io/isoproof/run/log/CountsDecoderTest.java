@@ -70,7 +70,9 @@ class CountsDecoderTest {
     for (int length : new int[] {100, 300, 7_200, 200}) {
       List<WorkerCounts> merged =
           decodeStream(
-              IntStream.range(0, length).mapToObj(second -> createCounts(second, 1_000, 1, 1)).toList());
+              IntStream.range(0, length)
+                  .mapToObj(second -> createCounts(second, 1_000, 1, 1))
+                  .toList());
 
       assertThat(merged).hasSizeLessThanOrEqualTo(1 + length / 100);
       assertThat(merged.stream().mapToLong(WorkerCounts::transactionCount).sum()).isEqualTo(length);
