@@ -19,6 +19,8 @@ A machine that is found lost after the results are written is still only in the 
 - Half of `timeouts.startup`, as for the set-up, would cost 90 s.
 - Chosen: an eighth of it, doubled at each attempt. With a hung process, the simulated workload starts within 30 s.
 
+That killed processes that were only slow: 77 times with 33 processes on 3 shared cores, and each replacement added to the load. The starved agent then sent no report for 10 s at a time, so the progress showed no commits. The timeout now restarts while the process uses 1% of a core, until it has used the whole timeout in CPU time. The machine's utilization would not do, because a run can be confined to a few of its cores.
+
 ## Compressed logs
 
 Redacting the compressed bytes hides nothing, and deleting the file loses evidence. In a run with secrets, its redacted text replaces it.

@@ -17,14 +17,59 @@ Only the chosen ones were built. The others were rejected by working through the
 | Window count | Any | With three windows, commits in the first 21 s of 60 are a majority |
 | | Even, or one | Chosen. Commits that end must last past the middle |
 | Source | A scan of the history | Exact, but it takes time in proportion to the history, after the last transaction |
-| | Counts in the run log's samples, for each cluster | Chosen. A night has 7,200 samples |
+| | Counts in the run log's samples, for each cluster | Chosen first, and [replaced](#one-source-of-counts). A night has 7,200 samples |
 | A takeover, which has no samples | Count it as empty | Workers continue, so a short run whose standby waits 12 s would fail |
 | | A running total of committed appends | It grows over every gap, because of the second before the crash. So it cannot tell live workers from dead ones |
 | | A bitmap of the last 64 seconds in each worker's report | Exact, but a second mechanism beside the counts |
 | | The growth of the recorded total, at the earlier mean rate | Built first, and removed. It counted failed transactions as commits, and a hung agent still made a correct run `unknown`, because its workers' reports never arrived |
-| | Each process records its periods of activity in its own stream | Chosen. It needs neither agent nor coordinator. A record each second would be 7.2 million for 1,000 processes, so each spans 5% of the process's age: under 140 in two hours. The samples cover the unrecorded end of a killed process |
+| | Each process records its periods of activity in its own stream | Chosen. It needs neither agent nor coordinator. At first each record spanned 5% of the process's age, and the samples covered the unrecorded end of a killed process |
 | Workers ran during a fault | Transactions ended | Wrong for a database that is down: workers that cannot connect complete nothing |
 | | A process reported that it runs and can record, and transactions ended near the fault | Chosen |
+
+## One source of counts
+
+Two sources, the samples and the workers' sparse records, had to be reconciled, and each tester found another case:
+
+| Wrong answer | Patch |
+|---|---|
+| `max-outage: 3s` passed an outage of 4.4 s, because a whole sample counted as committing | Commit spans, but only where every process had recorded them |
+| A window without a commit counted | A sample within 2 s of a span was no evidence. A killed process's commits could still cover a window that they missed by 1 s |
+| Statuses that an agent queued during a takeover split an outage of 24 s | A backlog counted for no sample |
+| The sweep's probe counted as load | Samples ignored a process once it swept |
+| A worker's pause of 2.5 s lengthened an outage | Samples ignored it for 2 s after it resumed |
+| Workers died while their coordinator was cut off, and their last 7 s counted for no window (seed 4857817) | None |
+
+Now each process records its counts every second, with the times of its first and last commit, and the samples are only displayed. A worker runs a transaction only after its stream has recorded the invocation, so the counts in that stream are at most a second behind, whatever fails. The last record is durable before the process reports that it is idle. The counts have their own timer, because the status blocks once a hung agent's pipe is full.
+
+Three rules remain, all in `ActivityTracker`, so that the harness's own delays are no outage. A process does not run before a majority has acknowledged a batch, nor in a stall: six starts without a route to the recorders once added up to an outage of 7.1 s. It does not run in the second of its first commit. And of a suspension only the first second counts, and only during an outage.
+
+### The cost of a record each second
+
+The wrong guess was that 720,000 records, for 10,000 workers in two hours, could simply be decoded at the end. These figures are from a synthetic log on a busy machine, and only indicative:
+
+| Design | JSON | Decoded heap | CPU time after the last transaction |
+|---|---|---|---|
+| Decode every record for each outcome | 81 MB | 450 MB | 3.1 to 3.8 s |
+| Chosen: merge consecutive records without losing a time, and cache them in chunks of 128 during the run | 81 MB | 29 MB | 0.5 s |
+| Longer records in large runs | Not built. If the only committing processes are killed, their unrecorded time becomes an outage | | |
+
+The live checker also keeps the JSON, which takes 120 MB, and each listing of the control records sorts it. That listing is not in the times above. With 400 workers, all sizes are 25 times smaller.
+
+### Stored runs
+
+The first release has only samples, and the next three have both sources. 3,967 logs of the last release's simulator were judged by the old and the new code, each also reduced to the two older formats:
+
+| Option | Result |
+|---|---|
+| Convert the old records to counts, and apply the new rule | 26 of 11,901 outcomes changed, in both directions. Old windows counted every second that they touched |
+| Store the coverage in the run log before the seal | Not built. It does nothing for stored runs. The coordinator never reads the workers' streams, so it needs one more query to a checker on the way to the verdict |
+| Chosen: keep the old rule in `ReleasedTimeline`, behind the same interface | No outcome, window, fault, outage or count differed |
+
+So the reconciliation is gone from the workers, the coordinator and the outcome of new runs, but 250 lines of it stay for old ones.
+
+### Shapes
+
+Every shape of a rotation has appends and reads. So each window uses the lowest append share of any shape, and needs no schedule of the shapes.
 
 ## The limit on excused time
 

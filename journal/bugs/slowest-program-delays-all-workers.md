@@ -8,6 +8,8 @@
 
 **Fix.** It returns when the first program is initialized, or all have failed.
 
+That left a second cause. Each user was bound to one program, initialized or not. With `workers-per-program: 1`, the marker's append could take the only fast program, which then stayed unused while every worker waited for a slow one. A user now takes any initialized program.
+
 **Cost.** None.
 
-**Test.** `ExternalPluginTest.loadDriverReturnsWhileOneProgramIsStillStarting`.
+**Test.** `ExternalPluginTest.loadDriverReturnsWhileOneProgramIsStillStarting` and `ProgramPoolTest`.

@@ -9,4 +9,3 @@
     @endfor
   </table>
 </section>
-@template.workload(report = report)

@@ -54,4 +54,5 @@
     </table>
   </section>
   @template.clusters(clusters = report.listClusters())
+  @template.workload(report = report)
 `)

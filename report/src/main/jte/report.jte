@@ -21,6 +21,7 @@
     @template.timeline(page = page)
   @endif
   @template.coverage(report = page.report())
+  @template.workload(report = page.report())
   @if(page.report().isRun())
     @template.faults(page = page)
     @template.resources(roles = RoleSummary.summarizeRoles(page.report().runLog().getSamples()))

@@ -2,6 +2,7 @@ package io.isoproof.run.outcome;
 
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.workload.WorkerCounts;
+import io.isoproof.workload.WorkerCounts.NodeCounts;
 import io.isoproof.workload.shape.Shape;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -46,11 +47,7 @@ public record TransactionCounts(
   }
 
   /** {@code replicaOkCount} is the part of {@code okCount} that the node ran as a replica. */
-  public record NodeTotal(String name, long okCount, long replicaOkCount) {
-    private NodeTotal addCounts(NodeTotal other) {
-      return new NodeTotal(name, okCount + other.okCount, replicaOkCount + other.replicaOkCount);
-    }
-  }
+  public record NodeTotal(String name, long okCount, long replicaOkCount) {}
 
   static TransactionCounts sumCounts(ClusterWorkload workload) {
     if (workload.counts().stream().allMatch(counts -> counts.shapes().isEmpty())) {
@@ -60,9 +57,9 @@ public record TransactionCounts(
     List<String> shapeNames =
         configuration.workload().options().shapes().stream().map(Shape::name).toList();
     Map<String, ShapeTotal> shapes = new LinkedHashMap<>();
-    Map<String, NodeTotal> nodes = new LinkedHashMap<>();
+    Map<String, NodeCounts> nodes = new LinkedHashMap<>();
     shapeNames.forEach(name -> shapes.put(name, new ShapeTotal(name, 0, 0, 0, 0)));
-    workload.nodes().forEach(name -> nodes.put(name, new NodeTotal(name, 0, 0)));
+    workload.nodes().forEach(name -> nodes.put(name, new NodeCounts(name, 0, 0)));
     for (WorkerCounts counts : workload.counts()) {
       for (WorkerCounts.ShapeCounts shape : counts.shapes()) {
         ShapeTotal total =
@@ -74,10 +71,7 @@ public record TransactionCounts(
                 shape.indeterminateCount());
         shapes.merge(total.name, total, ShapeTotal::addCounts);
       }
-      for (WorkerCounts.NodeCounts node : counts.nodes()) {
-        NodeTotal total = new NodeTotal(node.node(), node.okCount(), node.replicaOkCount());
-        nodes.merge(total.name, total, NodeTotal::addCounts);
-      }
+      counts.nodes().forEach(node -> nodes.merge(node.node(), node, NodeCounts::addCounts));
     }
     String readFrom =
         configuration
@@ -86,10 +80,12 @@ public record TransactionCounts(
             .getOrDefault(READ_FROM, READ_FROM_PRIMARY);
     boolean lacksReplicaReads =
         !readFrom.equals(READ_FROM_PRIMARY)
-            && nodes.values().stream().allMatch(node -> node.replicaOkCount == 0);
+            && nodes.values().stream().allMatch(node -> node.replicaOkCount() == 0);
     return new TransactionCounts(
         List.copyOf(shapes.values()),
-        List.copyOf(nodes.values()),
+        nodes.values().stream()
+            .map(node -> new NodeTotal(node.node(), node.okCount(), node.replicaOkCount()))
+            .toList(),
         lacksReplicaReads
             ? List.of(configuration.database().formatClusterName(workload.clusterIndex()))
             : List.of());
