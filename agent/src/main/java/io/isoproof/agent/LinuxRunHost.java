@@ -1,6 +1,7 @@
 package io.isoproof.agent;
 
 import io.isoproof.agent.config.AgentConfiguration;
+import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
@@ -15,6 +16,7 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
@@ -43,6 +45,7 @@ final class LinuxRunHost implements RunHost {
   LinuxRunHost(AgentConfiguration configuration, PluginSettings settings) throws IOException {
     this.configuration = configuration;
     this.settings = settings;
+    synchronizeRunSecret();
     network = Network.open(configuration, settings::getPublicAssignment, settings.getPortCount());
     processes = new LinuxProcesses(configuration, settings, network);
   }
@@ -55,6 +58,23 @@ final class LinuxRunHost implements RunHost {
   @Override
   public void acceptSecrets(RunAssignment assignment) {
     settings.acceptSecrets(assignment);
+    synchronizeRunSecret();
+  }
+
+  /** Only an agent with nodes needs the secret while it has no coordinator. */
+  private void synchronizeRunSecret() {
+    try {
+      if (configuration.roles().contains(Role.NODE)) {
+        settings.synchronizeRunSecret(resolveRunSecretFile());
+      }
+    } catch (IOException e) {
+      // After a restart of the agent, the coordinator sends the secret again.
+      LOGGER.warn("Cannot store or read the run's secret: {}", e.toString());
+    }
+  }
+
+  private RunSecretFile resolveRunSecretFile() {
+    return new RunSecretFile(createEndedRun().resolveStateDirectory());
   }
 
   @Override
@@ -167,6 +187,7 @@ final class LinuxRunHost implements RunHost {
       createEndedRun().writeFile();
     } else {
       processes.deleteSecretDigests();
+      resolveRunSecretFile().deleteSecret();
       createEndedRun().deleteFile();
     }
   }

@@ -15,6 +15,9 @@ public record PluginOption(
     Scope scope,
     @Nullable String defaultValue,
     List<String> allowedValues) {
+  /** The name of the option {@link #ofRunSecret}. */
+  public static final String RUN_SECRET = "run-secret";
+
   /** Where an option's value comes from, and where it may go. */
   public enum Scope {
     /** Comes from the test file, and is sent to agents and stored with the history. */
@@ -43,6 +46,15 @@ public record PluginOption(
   /** Returns an option of scope {@link Scope#SECRET}. */
   public static PluginOption ofSecret(String name, String description) {
     return new PluginOption(name, description, Scope.SECRET, null, List.of());
+  }
+
+  /**
+   * Returns the secret option from which a plugin takes the credentials of the nodes that it
+   * starts. A test file cannot set it: each run that starts nodes generates 32 random hexadecimal
+   * digits, and gives them to all its processes. With attached nodes, it is not set.
+   */
+  public static PluginOption ofRunSecret() {
+    return ofSecret(RUN_SECRET, "Generated for each run that starts nodes");
   }
 
   /** Returns an option of scope {@link Scope#LOCAL}. */

@@ -1,5 +1,6 @@
 package io.isoproof.conformance;
 
+import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
@@ -49,6 +50,9 @@ public final class ConformanceRun {
     options = new HashMap<>(settings.pluginOptions());
     options.putAll(test.configuration().database().resolveOptions(0));
     settings.secrets().forEach((name, source) -> options.put(name, source.readSecret()));
+    if (test.configuration().database().managesNodes() && RunSecretFile.isUsedBy(plugin)) {
+      options.put(PluginOption.RUN_SECRET, RunSecretFile.generateSecret());
+    }
     for (PluginOption option : plugin.getOptions()) {
       options.computeIfAbsent(option.name(), _ -> option.defaultValue());
     }

@@ -18,8 +18,10 @@ import io.isoproof.api.MicroOperation.Read;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
 import io.isoproof.api.Transaction;
+import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.NodeProbe;
 import io.isoproof.history.Texts;
 import java.io.File;
@@ -45,6 +47,8 @@ final class LoopbackCluster implements AutoCloseable {
   /** The table or collection of {@link #getDatabase}. */
   static final String TABLE = "isoproof_test";
 
+  static final String RUN_SECRET = "0123456789abcdef0123456789abcdef";
+
   private final DatabasePlugin plugin;
   private final Path directory;
   private final PortReservation ports;
@@ -65,6 +69,7 @@ final class LoopbackCluster implements AutoCloseable {
     plugin
         .getOptions()
         .forEach(option -> options.computeIfAbsent(option.name(), _ -> option.defaultValue()));
+    options.put(PluginOption.RUN_SECRET, RUN_SECRET);
     int portCount = plugin.getPortCount();
     ports = PortReservation.reservePorts(nodeCount * portCount);
     for (int index = 0; index < nodeCount; index++) {
@@ -175,6 +180,22 @@ final class LoopbackCluster implements AutoCloseable {
     return plugin.openDatabase(createCluster(runId));
   }
 
+  /** Returns a handle like that of a run which is attached to the nodes. */
+  Database attachDatabase(String runId) {
+    Map<String, String> attachedOptions = new HashMap<>(options);
+    attachedOptions.put("password", getPassword());
+    attachedOptions.remove(PluginOption.RUN_SECRET);
+    return plugin.openDatabase(new Cluster(runId, nodes, attachedOptions));
+  }
+
+  private String getPassword() {
+    return CommonOptions.getPassword(createCluster("test"));
+  }
+
+  String readLog(int nodeIndex) {
+    return contentOf(directory.resolve(getNode(nodeIndex).name() + ".log").toFile());
+  }
+
   private Cluster createCluster(String runId) {
     return new Cluster(runId, nodes, options);
   }
@@ -213,8 +234,7 @@ final class LoopbackCluster implements AutoCloseable {
     String url =
         "jdbc:%s://%s/isoproof".formatted(plugin.getName(), getNode(nodeIndex).formatAddress());
     List<String> values = new ArrayList<>();
-    try (Connection connection =
-            DriverManager.getConnection(url, "isoproof", options.get("password"));
+    try (Connection connection = DriverManager.getConnection(url, "isoproof", getPassword());
         Statement statement = connection.createStatement()) {
       if (statement.execute(sql)) {
         for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
@@ -228,20 +248,23 @@ final class LoopbackCluster implements AutoCloseable {
   /** Runs a MongoDB command on the node with {@code nodeIndex}, without the plugin. */
   Document runMongoDbCommand(int nodeIndex, String databaseName, String command) {
     try (MongoClient client =
-        MongoClients.create("mongodb://" + getNode(nodeIndex).formatAddress())) {
+        MongoClients.create(
+            "mongodb://__system:%s@%s/?authSource=local"
+                .formatted(RUN_SECRET, getNode(nodeIndex).formatAddress()))) {
       return client.getDatabase(databaseName).runCommand(Document.parse(command));
     }
   }
 
   /** Starts a run that is attached to all nodes, and that the caller stops. */
   TestRun startRun(String... arguments) throws IOException {
+    Files.writeString(directory.resolve("password"), getPassword());
     return new TestRun(
         directory.resolve("run"),
         """
         duration: 1h
         workload: {workers: 4}
         timeouts: {settle: 100ms}
-        database: {plugin: %s, attach: %s}
+        database: {plugin: %s, attach: %s, options: {password: {file: password}}}
         """
             .formatted(
                 plugin.getName(),

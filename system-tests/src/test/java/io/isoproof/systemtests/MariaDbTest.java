@@ -12,6 +12,9 @@ import io.isoproof.api.MicroOperation.Read;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.Transaction;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -30,7 +33,7 @@ class MariaDbTest {
     Path installation = InstalledDatabases.assumeInstalled("mysql-8.4");
     try (var cluster = new LoopbackCluster("mariadb", 1, directory)) {
       Node node = cluster.getNode(0);
-      Files.writeString(directory.resolve("password"), "p4ssw0rd");
+
       Files.writeString(
           cluster.createDirectory(node).resolve("init.sql"),
           """
@@ -66,7 +69,6 @@ class MariaDbTest {
 
       try (TestRun run =
           cluster.startRun(
-              "--set=database.options.password={file: password}",
               "--set=database.options.connection-parameters=" + parameters,
               "--set=workload.live-keys=8")) {
         run.stopAfterCoverage();
@@ -219,7 +221,7 @@ class MariaDbTest {
       cluster.startNodes();
       cluster.awaitReadiness();
 
-      try (Database database = cluster.openDatabase("test")) {
+      try (Database database = cluster.attachDatabase("test")) {
         assertThatIllegalArgumentException()
             .isThrownBy(database::setUp)
             .withMessageContainingAll("set read_only on each replica", "multi-primary: true");
@@ -232,7 +234,7 @@ class MariaDbTest {
       cluster.executeSql(1, "SET GLOBAL tx_read_only = 0");
       cluster.executeSql(1, "CREATE TABLE " + LoopbackCluster.TABLE + " (id INT)");
       cluster.setOption("multi-primary", "true");
-      try (Database database = cluster.openDatabase("test")) {
+      try (Database database = cluster.attachDatabase("test")) {
         database.setUp();
         assertThat(cluster.executeSql(0, "SHOW TABLES")).containsExactly(LoopbackCluster.TABLE);
       }
@@ -248,6 +250,51 @@ class MariaDbTest {
       cluster.awaitReadiness();
 
       assertThat(cluster.getDatabase().findPrimaries()).isEmpty();
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  void galeraAdmitsOnlyItsMembersAddressesAndKeepsFurtherProviderOptions() throws Exception {
+    var servers = new LoopbackCluster("mariadb", 2, directory);
+    servers.setOption("server-arguments", "--wsrep-provider-options=gcache.size=17M");
+    try (var cluster = servers.startAndSetUp(LoopbackCluster::startNodes)) {
+      for (int index = 0; index < 2; index++) {
+        assertThat(receivesHandshake(cluster.getNode(index), "127.0.0.1")).isTrue();
+        assertThat(receivesHandshake(cluster.getNode(index), "127.0.0.2")).isFalse();
+      }
+      assertThat(cluster.executeSql(0, "SELECT @@wsrep_provider_options").getFirst())
+          .contains("gcache.size = 17M", "evs.suspect_timeout = PT2S");
+    }
+  }
+
+  /** Connects to the port of Galera's group communication, on which the server speaks first. */
+  private static boolean receivesHandshake(Node node, String sourceAddress) throws IOException {
+    try (var socket =
+        new Socket(node.host(), node.port() + 1, InetAddress.ofLiteral(sourceAddress), 0)) {
+      socket.setSoTimeout((int) LoopbackCluster.TIMEOUT.toMillis());
+      return socket.getInputStream().read() >= 0;
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  void stateTransferRequiresTheRunsPassword() throws Exception {
+    try (var cluster = new LoopbackCluster("mariadb", 2, directory)) {
+      cluster.startSelectedNodes(List.of(cluster.getNode(0)));
+      cluster.setUpDatabase();
+      Files.writeString(
+          cluster.createDirectory(cluster.getNode(0)).resolve("rsync.secrets"), "galera:wrong\n");
+
+      cluster.startSelectedNodes(List.of(cluster.getNode(1)));
+
+      IsoproofProcess.waitUntil(
+          "the transfer has ended",
+          () ->
+              cluster
+                  .readLog(0)
+                  .matches("(?s).*State transfer to \\S+ \\(n2\\) (failed|complete).*"));
+      assertThat(cluster.readLog(0)).contains("auth failed on module");
     }
   }
 

@@ -1,7 +1,12 @@
 package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchException;
 
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import io.isoproof.api.Database;
 import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation.Append;
 import java.nio.file.Path;
@@ -105,6 +110,47 @@ class MongoDbTest {
       cluster.awaitReadiness();
       IsoproofProcess.waitUntil(
           "n1 has the append", () -> cluster.readPinnedList(0, 1).length == 1);
+    }
+  }
+
+  @Test
+  @ExtendedTest
+  void shardedClusterRequiresLoginsAndAnOrdinaryUserCanDropItsCollection() throws Exception {
+    try (var cluster = startCluster(3, 1)) {
+      for (int index = 0; index < 3; index++) {
+        try (MongoClient stranger =
+            MongoClients.create("mongodb://" + cluster.getNode(index).formatAddress())) {
+          Document command = Document.parse("{createUser: 'stranger', pwd: 'x', roles: ['root']}");
+          assertThat(catchException(() -> stranger.getDatabase("admin").runCommand(command)))
+              .hasMessageContaining("Unauthorized");
+        }
+      }
+      cluster.runMongoDbCommand(
+          1,
+          "admin",
+          "{createUser: 'tester', pwd: 'p4ssw0rd', roles: ['readWriteAnyDatabase', 'enableSharding']}");
+      cluster.setOption("user", "tester");
+      cluster.setOption("password", "p4ssw0rd");
+      String url =
+          "mongodb://tester:p4ssw0rd@%s/?appName=%s"
+              .formatted(cluster.getNode(0).formatAddress(), LoopbackCluster.TABLE);
+
+      try (Database database = cluster.attachDatabase("test");
+          MongoClient client = MongoClients.create(url);
+          ClientSession abandonedSession = client.startSession()) {
+        abandonedSession.startTransaction();
+        client
+            .getDatabase("isoproof")
+            .getCollection(LoopbackCluster.TABLE)
+            .insertOne(abandonedSession, new Document());
+        IsoproofProcess.waitUntil(
+            "the user has logged in",
+            () -> catchException(() -> database.isReady(cluster.getNode(0))) == null);
+
+        database.tearDown();
+
+        assertThat(client.getDatabase("isoproof").listCollectionNames()).isEmpty();
+      }
     }
   }
 

@@ -206,7 +206,7 @@ class PostgreSqlTest {
                     poolers.createDirectory(node).resolve("pgbouncer.ini"),
                     """
                     [databases]
-                    isoproof = host=127.0.0.1 port=%d user=isoproof pool_size=%d
+                    isoproof = host=127.0.0.1 port=%d user=isoproof password=%s pool_size=%d
                     [pgbouncer]
                     listen_addr = 127.0.0.1
                     listen_port = %d
@@ -214,7 +214,11 @@ class PostgreSqlTest {
                     auth_type = any
                     pool_mode = transaction
                     """
-                        .formatted(server.getNode(0).port(), poolSize, node.port()));
+                        .formatted(
+                            server.getNode(0).port(),
+                            LoopbackCluster.RUN_SECRET,
+                            poolSize,
+                            node.port()));
                 String script =
                     "LD_LIBRARY_PATH=$0/lib/$(uname -m)-linux-gnu exec \"$0/sbin/pgbouncer\" pgbouncer.ini";
                 poolers.startProcess(

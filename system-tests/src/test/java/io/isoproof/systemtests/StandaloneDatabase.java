@@ -2,13 +2,11 @@ package io.isoproof.systemtests;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
-import com.mongodb.client.MongoDatabase;
 import io.isoproof.api.Database;
 import io.isoproof.api.Node;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -34,15 +32,9 @@ final class StandaloneDatabase implements AutoCloseable {
     this.pluginName = pluginName;
     cluster = new LoopbackCluster(pluginName, 1, directory);
     node = cluster.getNode(0);
-    if (isMongoDb()) {
-      Path keyFile =
-          Files.writeString(Files.createTempFile(directory, "replica-set", ".key"), "sharedKey");
-      cluster.setOption("server-arguments", "--keyFile=" + keyFile);
-    } else {
-      cluster.setOption("password", PASSWORD);
-    }
-    cluster.startNodes();
+
     cluster.setOption("password", PASSWORD);
+    cluster.startNodes();
   }
 
   void awaitReadiness() throws Exception {
@@ -56,18 +48,18 @@ final class StandaloneDatabase implements AutoCloseable {
     return cluster.startRun(arguments);
   }
 
-  /** Creates the first user, which needs no login on loopback. It has no administrative role. */
+  /** Creates a user that has no administrative role. */
   private void createMongoDbUser() throws Exception {
-    try (MongoClient client = MongoClients.create("mongodb://" + node.formatAddress())) {
-      MongoDatabase admin = client.getDatabase("admin");
-      admin.runCommand(new Document("replSetInitiate", new Document()));
-      IsoproofProcess.waitUntil(
-          "the node is primary",
-          () -> admin.runCommand(new Document("hello", 1)).getBoolean("isWritablePrimary"));
-      admin.runCommand(
-          Document.parse("{createUser: 'isoproof', roles: ['readWriteAnyDatabase']}")
-              .append("pwd", PASSWORD));
-    }
+    cluster.runMongoDbCommand(0, "admin", "{replSetInitiate: {}}");
+    IsoproofProcess.waitUntil(
+        "the node is primary",
+        () -> cluster.runMongoDbCommand(0, "admin", "{hello: 1}").getBoolean("isWritablePrimary"));
+    cluster.runMongoDbCommand(
+        0,
+        "admin",
+        Document.parse("{createUser: 'isoproof', roles: ['readWriteAnyDatabase']}")
+            .append("pwd", PASSWORD)
+            .toJson());
   }
 
   Node getNode() {
@@ -75,7 +67,7 @@ final class StandaloneDatabase implements AutoCloseable {
   }
 
   Database openDatabase(String runId) {
-    return cluster.openDatabase(runId);
+    return cluster.attachDatabase(runId);
   }
 
   /** Lists the tables or collections through the driver, without the plugin. */

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes secrets from text, also where JSON, XML, SQL, a shell, a string literal or a URL has
@@ -38,7 +40,12 @@ public final class SecretRedactor {
   /** SQL and CSV double a quote, and a shell ends its string around one. */
   private static final String ESCAPED_QUOTE = "[\"'\\\\]{1,8}";
 
+  private static final int SCAN_BYTE_COUNT = 1 << 16;
+
   private final List<Pattern> patterns;
+
+  /** The value of {@link PluginOption#ofRunSecret}, which has no character to escape. */
+  private final @Nullable String runSecret;
 
   public SecretRedactor(DatabasePlugin plugin, Cluster cluster) {
     this(plugin, cluster.options());
@@ -50,15 +57,18 @@ public final class SecretRedactor {
         options.values().stream()
             .flatMap(value -> EmbeddedSecret.findShortPrefixes(value).stream())
             .map(EmbeddedSecret::value)
-            .toList());
+            .toList(),
+        options.get(PluginOption.RUN_SECRET));
   }
 
   public SecretRedactor(Collection<String> secrets) {
-    this(secrets, List.of());
+    this(secrets, List.of(), null);
   }
 
   /** {@code shortPrefixes} are redacted only as whole words. */
-  private SecretRedactor(Collection<String> secrets, Collection<String> shortPrefixes) {
+  private SecretRedactor(
+      Collection<String> secrets, Collection<String> shortPrefixes, @Nullable String runSecret) {
+    this.runSecret = runSecret;
     patterns =
         Stream.concat(
                 formatPatterns(secrets),
@@ -76,11 +86,12 @@ public final class SecretRedactor {
         .map(SecretRedactor::formatPattern);
   }
 
-  /** Returns the secret options, and each password inside the value of any option. */
+  /** Returns the user's secret options, and each password inside the value of any option. */
   public static List<String> listSecrets(DatabasePlugin plugin, Map<String, String> options) {
     return Stream.concat(
             plugin.getOptions().stream()
                 .filter(option -> option.scope() == PluginOption.Scope.SECRET)
+                .filter(option -> !option.name().equals(PluginOption.RUN_SECRET))
                 .map(option -> options.getOrDefault(option.name(), "")),
             options.values().stream()
                 .flatMap(value -> EmbeddedSecret.findSecrets(value).stream())
@@ -106,12 +117,39 @@ public final class SecretRedactor {
     return "(?:" + ESCAPED_CHARACTER + "|" + literal + ")";
   }
 
+  /** Returns whether the user has given any secret. The run's generated one does not count. */
   public boolean hasSecrets() {
     return !patterns.isEmpty();
   }
 
+  /**
+   * Returns whether {@link #redactFile} must rewrite {@code file}. That needs disk space and alters
+   * binary content, so the run's generated secret alone causes it only if the file has that secret.
+   */
+  public boolean needsRedaction(Path file) throws IOException {
+    return Files.isRegularFile(file)
+        && (hasSecrets() || (runSecret != null && containsText(file, runSecret)));
+  }
+
+  private static boolean containsText(Path file, String text) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      String window = "";
+      for (byte[] bytes = input.readNBytes(SCAN_BYTE_COUNT);
+          bytes.length > 0;
+          bytes = input.readNBytes(SCAN_BYTE_COUNT)) {
+        window =
+            window.substring(Math.max(0, window.length() - text.length()))
+                + new String(bytes, StandardCharsets.ISO_8859_1);
+        if (window.contains(text)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
   public String redactSecrets(String text) {
-    String redacted = text;
+    String redacted = runSecret == null ? text : text.replace(runSecret, "[redacted]");
     for (Pattern pattern : patterns) {
       redacted = pattern.matcher(redacted).replaceAll("[redacted]");
     }
@@ -123,7 +161,7 @@ public final class SecretRedactor {
    * error.
    */
   public void redactStandardStreams() {
-    if (hasSecrets()) {
+    if (hasSecrets() || runSecret != null) {
       PrintStream stream =
           new PrintStream(
               createRedactingStream(new FileOutputStream(FileDescriptor.err)), true, UTF_8);
@@ -138,7 +176,7 @@ public final class SecretRedactor {
    * @return the length of the redacted text, which excludes what that process has appended
    */
   public long redactFile(Path file) throws IOException {
-    if (!hasSecrets() || !Files.isRegularFile(file)) {
+    if (!needsRedaction(file)) {
       return file.toFile().length();
     }
     Path original =

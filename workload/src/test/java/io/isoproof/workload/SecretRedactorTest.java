@@ -37,7 +37,26 @@ class SecretRedactorTest {
         .isEqualTo("login with <[redacted]> failed");
   }
 
+  @Test
+  void runSecretCausesARewriteOnlyOfAFileThatHasIt(@TempDir Path directory) throws IOException {
+    SecretRedactor generated = createRedactor(Map.of("run-secret", "0123abcd"));
+    byte[] binaryContent = {-1, 0, '\r'};
+    Path binary = Files.write(directory.resolve("binary"), binaryContent);
+    String prefix = "x\n".repeat(32_766); // The secret spans two reads.
+    Path log = Files.writeString(directory.resolve("log"), prefix + "0123abcd\n");
+
+    generated.redactFile(binary);
+    generated.redactFile(log);
+
+    assertThat(binary).hasBinaryContent(binaryContent);
+    assertThat(log).hasContent(prefix + "[redacted]\n");
+  }
+
   private static SecretRedactor createRedactor(String command) {
+    return createRedactor(Map.of("start-command", command));
+  }
+
+  private static SecretRedactor createRedactor(Map<String, String> options) {
     DatabasePlugin plugin =
         new DatabasePlugin() {
           @Override
@@ -50,7 +69,7 @@ class SecretRedactorTest {
             throw new UnsupportedOperationException();
           }
         };
-    return new SecretRedactor(plugin, Map.of("start-command", command));
+    return new SecretRedactor(plugin, options);
   }
 
   @ParameterizedTest

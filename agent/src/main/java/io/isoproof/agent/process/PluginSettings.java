@@ -2,6 +2,7 @@ package io.isoproof.agent.process;
 
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
@@ -39,6 +40,9 @@ public final class PluginSettings {
   private volatile RunAssignment publicAssignment;
   private volatile Map<String, String> secrets = Map.of();
   private volatile boolean awaitingSecrets;
+
+  /** Unlike the user's secrets, this one is stored, so that a restart needs no coordinator. */
+  private volatile @Nullable String runSecret;
 
   /**
    * Loads the plugin.
@@ -145,9 +149,26 @@ public final class PluginSettings {
 
   private void acceptSecretOptions(Map<String, String> options) {
     Map<String, String> received = selectOptions(Scope.SECRET, options);
+    String receivedRunSecret = received.remove(PluginOption.RUN_SECRET);
+    if (receivedRunSecret != null) {
+      runSecret = receivedRunSecret;
+    }
     if (!received.isEmpty()) {
       secrets = received;
       awaitingSecrets = false;
+    }
+  }
+
+  /**
+   * Stores the run's generated secret in {@code file}, or reads it if no coordinator has sent it.
+   */
+  public synchronized void synchronizeRunSecret(RunSecretFile file) throws IOException {
+    String stored = file.readSecret().orElse(null);
+    String received = runSecret;
+    if (received == null) {
+      runSecret = stored;
+    } else if (!received.equals(stored)) {
+      file.writeSecret(received);
     }
   }
 
@@ -195,6 +216,7 @@ public final class PluginSettings {
   private Map<String, String> mergePrivateOptions() {
     Map<String, String> options = new HashMap<>(localOptions);
     options.putAll(secrets);
+    options.compute(PluginOption.RUN_SECRET, (_, _) -> runSecret);
     return options;
   }
 
@@ -216,8 +238,7 @@ public final class PluginSettings {
   private Cluster createClusterWithKnownOptions(int clusterIndex) {
     Cluster cluster = publicAssignment.cluster();
     Map<String, String> options = new HashMap<>(cluster.options());
-    options.putAll(localOptions);
-    options.putAll(secrets);
+    options.putAll(mergePrivateOptions());
     return publicAssignment.createCluster(clusterIndex, options);
   }
 

@@ -14,7 +14,7 @@ import java.nio.file.Path;
 public record RedactedOutputs(Path stateDirectory) {
   /** Redacts {@code output} in place. After a failure, the caller must delete it. */
   public void redactOutput(Path output, SecretRedactor redactor) throws IOException {
-    if (redactor.hasSecrets() && Files.isRegularFile(output)) {
+    if (redactor.needsRedaction(output)) {
       DurableFiles.writeJson(resolveLengthFile(output), redactor.redactFile(output));
     }
   }

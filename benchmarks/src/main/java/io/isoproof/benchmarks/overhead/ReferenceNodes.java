@@ -1,9 +1,11 @@
 package io.isoproof.benchmarks.overhead;
 
+import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
+import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +34,9 @@ public final class ReferenceNodes implements AutoCloseable {
                     new Node(
                         index, "n" + index, "127.0.0.1", firstPort + index * PLUGIN.getPortCount()))
             .toList();
-    cluster = new Cluster("benchmark", nodes, Map.of());
+    cluster =
+        new Cluster(
+            "benchmark", nodes, Map.of(PluginOption.RUN_SECRET, RunSecretFile.generateSecret()));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
@@ -50,18 +54,18 @@ public final class ReferenceNodes implements AutoCloseable {
 
   /** Starts {@code node} through {@code commandPrefix}, without waiting for it. */
   public void startNode(Node node, List<String> commandPrefix) throws IOException {
-    NodeCommand command =
-        PLUGIN
-            .createLauncher(cluster)
-            .orElseThrow()
-            .prepareStart(node, Files.createDirectories(getDirectory(node)), true);
+    var command =
+        (NodeCommand.Foreground)
+            PLUGIN
+                .createLauncher(cluster)
+                .orElseThrow()
+                .prepareStart(node, Files.createDirectories(getDirectory(node)), true);
     List<String> arguments = new ArrayList<>(commandPrefix);
-    arguments.addAll(((NodeCommand.Foreground) command).arguments());
+    arguments.addAll(command.arguments());
+    ProcessBuilder builder = new ProcessBuilder(arguments);
+    builder.environment().putAll(command.environment());
     processes.add(
-        new ProcessBuilder(arguments)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start());
+        builder.redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start());
   }
 
   @Override

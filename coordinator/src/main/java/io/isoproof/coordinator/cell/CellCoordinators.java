@@ -1,7 +1,9 @@
 package io.isoproof.coordinator.cell;
 
+import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.api.PluginOption;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
@@ -234,13 +236,14 @@ final class CellCoordinators {
     startCountsSinceProgress.merge(coordinator, 1, Integer::sum);
     lastStartMillis = loop.getClockMillis();
     try {
+      Map<String, String> secrets = RootCoordinator.readSecrets(host.getManifest());
+      new RunSecretFile(host.getRunDirectory())
+          .readSecret()
+          .ifPresent(secret -> secrets.put(PluginOption.RUN_SECRET, secret));
       coordinator.startProcess(
           new AgentRequest.StartCoordinator(
-              cell.runId(),
-              Json.MAPPER.valueToTree(manifest),
-              RootCoordinator.readSecrets(host.getManifest()),
-              host.isFinishRequested()));
-    } catch (ConfigurationException e) {
+              cell.runId(), Json.MAPPER.valueToTree(manifest), secrets, host.isFinishRequested()));
+    } catch (ConfigurationException | IOException e) {
       messageSink.accept("cannot start the coordinator: " + e.getMessage());
     }
   }

@@ -1,10 +1,12 @@
 package io.isoproof.coordinator.host;
 
 import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.os.CpuTimes;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.fleet.Scheduler;
@@ -19,6 +21,7 @@ import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.report.output.FetchedResults;
 import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunDescription;
 import io.isoproof.run.state.RunFiles;
@@ -65,8 +68,9 @@ public final class MachineHost implements CoordinatorHost {
       RunFiles files, String listenAddress, Map<String, String> localOptions) throws IOException {
     RunManifest manifest = files.readManifest();
     try (Transport transport = manifest.openTransport()) {
-      Coordinator.coordinateRun(
-          new MachineHost(files, manifest, listenAddress, transport, localOptions));
+      MachineHost host = new MachineHost(files, manifest, listenAddress, transport, localOptions);
+      host.generateMissingRunSecret();
+      Coordinator.coordinateRun(host);
     } catch (ConfigurationException e) {
       CoordinatorOutput.printStatus(
           RunStatus.createIdle(files.readManifest(), RunOutcome.createBadInput(e)));
@@ -162,13 +166,36 @@ public final class MachineHost implements CoordinatorHost {
     if (manifest.configuration().database().belongsToCell()) {
       return CompletableFuture.completedFuture(true); // The root supplies each cell's settings.
     }
-    PrivateSettings ownSettings = PrivateSettings.readSettings(manifest.localSettings());
+    PrivateSettings ownSettings = PrivateSettings.readSettings(manifest.localSettings(), null);
     return sendStatusRequest(address, new StatusRequest.GetPrivateSettings(runId))
         .thenApply(
             activeSettings -> {
               activeSettings.requireAgreement(ownSettings);
+              Optional.ofNullable(activeSettings.runSecret()).ifPresent(this::storeRunSecret);
               return true;
             });
+  }
+
+  private void storeRunSecret(String secret) {
+    RunSecretFile file = new RunSecretFile(files.directory());
+    try {
+      file.writeSecret(secret);
+    } catch (IOException e) {
+      throw new ConfigurationException("cannot write " + file.resolvePath() + ": " + e, e);
+    }
+  }
+
+  /** A standby gets the secret from the active coordinator, and a cell from its root. */
+  private void generateMissingRunSecret() throws IOException {
+    TestConfiguration.DatabaseSection database = manifest.configuration().database();
+    if (database.managesNodes()
+        && !manifest.standby()
+        && !database.belongsToCell()
+        && manifest.listCells().isEmpty()
+        && new RunSecretFile(files.directory()).readSecret().isEmpty()
+        && RunSecretFile.isUsedBy(loadPlugin())) {
+      storeRunSecret(RunSecretFile.generateSecret());
+    }
   }
 
   @Override
@@ -195,8 +222,12 @@ public final class MachineHost implements CoordinatorHost {
     if (violation.isPresent()) {
       throw new ConfigurationException(violation.get());
     }
+    Map<String, String> options = new HashMap<>(localOptions);
+    new RunSecretFile(files.directory())
+        .readSecret()
+        .ifPresent(secret -> options.put(PluginOption.RUN_SECRET, secret));
     return new PluginDatabaseAccess(
-        loadPlugin(), run, manifest.localSettings().withPluginOptions(localOptions));
+        loadPlugin(), run, manifest.localSettings().withPluginOptions(options));
   }
 
   private DatabasePlugin loadPlugin() throws IOException {

@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.host;
 
+import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
@@ -108,7 +109,8 @@ final class StatusServer implements CoordinatorHost.Server, ConnectionHandler {
     if (manifest.listOtherCoordinators().isEmpty()) {
       throw new IOException("Run " + manifest.runId() + " has no standby");
     }
-    return PrivateSettings.readSettings(manifest.localSettings());
+    return PrivateSettings.readSettings(
+        manifest.localSettings(), new RunSecretFile(files.directory()).readSecret().orElse(null));
   }
 
   private void stopCell(String runId, boolean byUser) throws IOException {

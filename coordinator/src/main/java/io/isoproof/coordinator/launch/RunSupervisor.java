@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.LocalAgent;
+import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.os.PortReservation;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
@@ -83,7 +84,13 @@ public final class RunSupervisor {
                 ? requireNonNull(manifest.listenAddress())
                 : Addresses.format(
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), port.getFirstPort()));
-        return superviseProcesses(address, messageSink);
+        RunOutcome outcome = superviseProcesses(address, messageSink);
+        Path secretFile = new RunSecretFile(files.directory()).resolvePath();
+        if (manifest.configuration().database().leaveRunning() && Files.exists(secretFile)) {
+          messageSink.accept(
+              "the password of the nodes is in " + secretFile + ", unless the test file sets one");
+        }
+        return outcome;
       } finally {
         if (agent != null) {
           agent.stopAgent(manifest.configuration().database().leaveRunning());

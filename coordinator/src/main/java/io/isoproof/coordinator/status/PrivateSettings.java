@@ -9,19 +9,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The settings that a standby takes from its own test file, in a form that can be compared.
+ * What a standby needs in order to connect to the database as the active coordinator does.
  *
  * @param secretDigests the digests of the secret options
+ * @param runSecret the run's generated secret, which the standby adopts, or null if it has none
  */
 public record PrivateSettings(
-    List<OptionRequirement> optionRequirements, Map<String, String> secretDigests) {
-  public static PrivateSettings readSettings(LocalSettings settings) {
+    List<OptionRequirement> optionRequirements,
+    Map<String, String> secretDigests,
+    @Nullable String runSecret) {
+  public static PrivateSettings readSettings(LocalSettings settings, @Nullable String runSecret) {
     Map<String, String> secrets = new HashMap<>();
     settings.secrets().forEach((name, source) -> secrets.put(name, source.readSecret()));
     return new PrivateSettings(
-        settings.listOptionRequirements(), OptionDigests.computeFleetDigests(secrets));
+        settings.listOptionRequirements(), OptionDigests.computeFleetDigests(secrets), runSecret);
+  }
+
+  /** Omits the secret. */
+  @Override
+  public String toString() {
+    return "PrivateSettings[" + optionRequirements + "]";
   }
 
   /**

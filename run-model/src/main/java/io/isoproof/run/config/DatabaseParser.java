@@ -61,9 +61,12 @@ final class DatabaseParser {
             .map(value -> value.asChoice(plugins.keySet()))
             .orElse("reference");
     plugin = requireNonNull(plugins.get(name), "the reference plugin is not on the class path");
-    options =
-        section.getMapping(
-            "options", plugin.getOptions().stream().map(PluginOption::name).toList());
+    options = section.getMapping("options", listSettableOptions().map(PluginOption::name).toList());
+  }
+
+  private Stream<PluginOption> listSettableOptions() {
+    return plugin.getOptions().stream()
+        .filter(option -> !option.equals(PluginOption.ofRunSecret()));
   }
 
   /** Returns the plugin's default model, on which all clusters must agree. */
@@ -195,7 +198,7 @@ final class DatabaseParser {
       PluginOption.Scope scope,
       BiFunction<PluginOption, YamlValue, T> parser) {
     Map<String, T> values = new TreeMap<>();
-    for (PluginOption option : plugin.getOptions()) {
+    for (PluginOption option : listSettableOptions().toList()) {
       if (option.scope() == scope) {
         mapping
             .findValue(option.name())
@@ -215,7 +218,7 @@ final class DatabaseParser {
           "the secret of '%s' would be stored in the run directory. Move it to one of the secret options %s."
               .formatted(
                   secrets.getFirst().name(),
-                  plugin.getOptions().stream()
+                  listSettableOptions()
                       .filter(other -> other.scope() == PluginOption.Scope.SECRET)
                       .map(PluginOption::name)
                       .toList()));

@@ -44,6 +44,7 @@ public final class CommonOptions {
                 PluginOption.ofText(DATABASE, "The database for the run's data", "isoproof"),
                 PluginOption.ofText(USER, "The user that clients connect as", "isoproof"),
                 PluginOption.ofSecret(PASSWORD, "The user's password"),
+                PluginOption.ofRunSecret(),
                 PluginOption.ofSecret(
                     SECRET_CONNECTION_PARAMETERS, "Further URL parameters that contain secrets"),
                 PluginOption.ofText(
@@ -64,9 +65,17 @@ public final class CommonOptions {
     return "isoproof_" + cluster.runId();
   }
 
-  /** Returns the password, or an empty string if there is none. */
+  /** Returns the user's password, or else the run's secret, or "" for attached nodes. */
   public static String getPassword(Cluster cluster) {
-    return cluster.options().getOrDefault(PASSWORD, "");
+    String password = cluster.options().getOrDefault(PASSWORD, "");
+    return password.isEmpty()
+        ? cluster.options().getOrDefault(PluginOption.RUN_SECRET, "")
+        : password;
+  }
+
+  /** Returns whether the nodes ran before the run did, which then has no secret of its own. */
+  public static boolean isAttached(Cluster cluster) {
+    return !cluster.options().containsKey(PluginOption.RUN_SECRET);
   }
 
   public static String getConnectionParameters(Cluster cluster) {

@@ -40,6 +40,7 @@ public final class SqlDatabase implements Database {
   private final SqlDialect dialect;
   private final Routing routing;
   private final String tableName;
+  private final boolean attached;
 
   /** Each node's role at the latest connection to it. */
   private final Map<Node, Role> roles = new ConcurrentHashMap<>();
@@ -58,6 +59,7 @@ public final class SqlDatabase implements Database {
     nodes = cluster.nodes();
     writableNodes = routing == Routing.FIRST_NODE ? List.of(nodes.getFirst()) : nodes;
     tableName = CommonOptions.getTableName(cluster);
+    attached = CommonOptions.isAttached(cluster);
   }
 
   @Override
@@ -142,8 +144,20 @@ public final class SqlDatabase implements Database {
 
   @Override
   public void setUp() throws SQLException {
+    if (attached && writableNodes.size() > 1) {
+      rejectWritableReplicas();
+    }
+    executeStatement(findFirstPrimary(), dialect.formatCreateTable(tableName));
+    for (Node node : findReachableNodes(nodes)) {
+      // Fails, so that setUp is repeated, until replication has delivered the table.
+      executeStatement(node, "SELECT COUNT(*) FROM " + tableName);
+    }
+  }
+
+  /** Fails while a node is unreachable, because it may get writes later. */
+  private void rejectWritableReplicas() throws SQLException {
     List<Node> primaries = new ArrayList<>();
-    for (Node node : findReachableNodes(writableNodes)) {
+    for (Node node : writableNodes) {
       try (SqlSession session = openSession(node, DDL_TIMEOUT)) {
         if (!session.getServer().replica()) {
           primaries.add(node);
@@ -152,11 +166,6 @@ public final class SqlDatabase implements Database {
     }
     if (primaries.size() > 1) {
       dialect.requireMultiplePrimaries(primaries);
-    }
-    executeStatement(findFirstPrimary(), dialect.formatCreateTable(tableName));
-    for (Node node : findReachableNodes(nodes)) {
-      // Fails, so that setUp is repeated, until replication has delivered the table.
-      executeStatement(node, "SELECT COUNT(*) FROM " + tableName);
     }
   }
 

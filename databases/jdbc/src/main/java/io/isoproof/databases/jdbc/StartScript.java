@@ -1,13 +1,12 @@
 package io.isoproof.databases.jdbc;
 
 import io.isoproof.api.Cluster;
-import io.isoproof.api.Node;
 import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.PluginOption;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.Installation;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -20,8 +19,6 @@ import java.util.stream.Stream;
  * executes the server. The password reaches it through the environment, never in an argument.
  */
 public final class StartScript {
-  /** 198.18.0.0/15, from which a local run's private namespaces take their addresses. */
-  private static final String PRIVATE_ADDRESS_PATTERN = "198\\.1[89]\\.[0-9]+\\.[0-9]+";
 
   private StartScript() {}
 
@@ -39,18 +36,13 @@ public final class StartScript {
   /**
    * Returns a mutable map with the variables that each script reads.
    *
-   * @throws IOException if other machines could log in to {@code node} without a password
+   * @throws IllegalArgumentException if the cluster has no password
    */
-  public static Map<String, String> createEnvironment(
-      Cluster cluster, Node node, Installation installation) throws IOException {
+  public static Map<String, String> createEnvironment(Cluster cluster, Installation installation) {
     String password = CommonOptions.getPassword(cluster);
-    if (password.isEmpty()
-        && !node.host().matches(PRIVATE_ADDRESS_PATTERN)
-        && !InetAddress.getByName(node.host()).isLoopbackAddress()) {
-      throw new IOException(
-          "other machines can reach "
-              + node.formatAddress()
-              + ", so the option 'password' is required");
+    if (password.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a started node needs the option '" + PluginOption.RUN_SECRET + "'");
     }
     return new HashMap<>(
         Map.of(

@@ -21,6 +21,33 @@ SQL
   mv data.new data
 fi
 
+# With the state transfer method rsync, anyone could read and write ./data through the joiner's
+# daemon. The method rsync_password is the same, with a wrapper that makes rsync require a password.
+if [[ -f rsync.secrets ]]; then
+  REAL_RSYNC=$(type -P rsync) || { echo 'Galera needs the program rsync.' >&2 && exit 1; }
+  export REAL_RSYNC NODE_DIRECTORY=$PWD PATH=$PATH:$PWD/bin
+  mkdir -p bin
+  cat >bin/wsrep_sst_rsync_password <<'SCRIPT'
+#!/bin/sh
+PATH=$NODE_DIRECTORY/bin:$PATH exec wsrep_sst_rsync "$@"
+SCRIPT
+  cat >bin/rsync <<'SCRIPT'
+#!/bin/sh
+secrets_file=$NODE_DIRECTORY/rsync.secrets
+IFS=: read -r USER RSYNC_PASSWORD <"$secrets_file" || exit
+if [ "$1" = --daemon ]; then
+  exec "$REAL_RSYNC" "$@" "--dparam=authusers=$USER" "--dparam=secretsfile=$secrets_file"
+fi
+export USER RSYNC_PASSWORD
+exec "$REAL_RSYNC" "$@"
+SCRIPT
+  chmod +x bin/*
+  if [[ ! -x bin/rsync ]]; then
+    echo "Cannot execute $PWD/bin/rsync. Use a directory that is not mounted noexec." >&2
+    exit 1
+  fi
+fi
+
 if [[ -f data/grastate.dat ]]; then
   if grep -qx 'safe_to_bootstrap: 1' data/grastate.dat; then
     set -- "$@" --wsrep-new-cluster # This node was the last member of the primary component.

@@ -2,11 +2,27 @@ package io.isoproof.databases.mariadb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MariaDbPluginTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "10.0.0.1",
+        "::1",
+        "fd00::",
+        "fd00:0:0:1::10",
+        "fd00::1:0:0:1:1",
+        "fd00:0:1:1:1:1:1:1"
+      })
+  void allowlistHasAddressesInTheirCanonicalForm(String text) {
+    assertThat(MariaDbLauncher.formatIpAddress(InetAddress.ofLiteral(text))).isEqualTo(text);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -2,27 +2,36 @@ package io.isoproof.databases.mongodb;
 
 import com.mongodb.Tag;
 import com.mongodb.TagSet;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoDatabase;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.NodeProbe;
+import io.isoproof.databases.mongodb.Connections.Account;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.Document;
 
-/** Initiates the replica sets and adds the shards of a cluster that the run started. Immutable. */
+/**
+ * Initiates the replica sets, adds the shards and creates the user of a cluster that the run
+ * started. Immutable.
+ */
 final class ClusterFormation {
   static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
   private static final String NODE_TAG = "node";
   private static final String SET_TAG = "replicaSet";
 
+  private final Cluster cluster;
   private final Topology topology;
   private final Connections connections;
   private final int electionTimeoutMillis;
 
   ClusterFormation(Cluster cluster, Topology topology, Connections connections) {
+    this.cluster = cluster;
     this.topology = topology;
     this.connections = connections;
     electionTimeoutMillis = CommonOptions.getInteger(cluster, MongoDbPlugin.ELECTION_TIMEOUT, 100);
@@ -31,15 +40,54 @@ final class ClusterFormation {
   /** Idempotent. Changes no attached cluster, because its replica set names lack the run's ID. */
   void formCluster() {
     topology.replicaSets().forEach(this::formReplicaSet);
+    if (!CommonOptions.isAttached(cluster)) {
+      createUser(topology.replicaSets().getFirst());
+    }
     for (Topology.ReplicaSet replicaSet : topology.replicaSets()) {
       if (replicaSet.role() == Topology.Role.SHARD
           && isStartedByRun(replicaSet, requireReachableNodes(replicaSet.members()).getFirst())) {
         connections.runAdminCommand(
+            Account.USER,
             requireReachableNodes(topology.routers()).getFirst(),
             new Document("addShard", replicaSet.formatSeedList()),
             TIMEOUT);
       }
     }
+  }
+
+  /**
+   * Creates the user in the only replica set or on the config servers, and awaits its replication.
+   */
+  private void createUser(Topology.ReplicaSet replicaSet) {
+    String user = cluster.getOption(CommonOptions.USER);
+    MongoDatabase database =
+        getUserDatabase(
+            connections.getRoutingClient(Account.ADMINISTRATOR, replicaSet.members(), TIMEOUT));
+    if (!hasUser(database, user)) {
+      database.runCommand(
+          new Document("createUser", user)
+              .append("pwd", CommonOptions.getPassword(cluster))
+              .append("roles", List.of(new Document("role", "root").append("db", "admin")))
+              .append("writeConcern", WriteConcern.MAJORITY.asDocument()));
+    }
+    for (Node member : requireReachableNodes(replicaSet.members())) {
+      if (!hasUser(
+          getUserDatabase(connections.getDirectClient(Account.ADMINISTRATOR, member, TIMEOUT)),
+          user)) {
+        throw new IllegalStateException(member.name() + " does not have the user " + user + " yet");
+      }
+    }
+  }
+
+  private MongoDatabase getUserDatabase(MongoClient client) {
+    return client.getDatabase(cluster.getOption(MongoDbPlugin.AUTHENTICATION_DATABASE));
+  }
+
+  private static boolean hasUser(MongoDatabase database, String user) {
+    return !database
+        .runCommand(new Document("usersInfo", user))
+        .getList("users", Document.class)
+        .isEmpty();
   }
 
   /**

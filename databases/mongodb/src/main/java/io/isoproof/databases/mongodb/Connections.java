@@ -2,11 +2,13 @@ package io.isoproof.databases.mongodb;
 
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
+import com.mongodb.MongoCredential;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.connection.ClusterConnectionMode;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
+import io.isoproof.api.PluginOption;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.NodeProbe;
 import java.net.URLEncoder;
@@ -28,7 +30,21 @@ final class Connections implements AutoCloseable {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.mongodb.driver", "warn");
   }
 
-  private record PoolKey(List<Node> seeds, ClusterConnectionMode mode, Duration timeout) {}
+  /** The account that a client logs in with. */
+  enum Account {
+    /** On started nodes, no login, which suffices for a node's state. Else {@link #USER}. */
+    OBSERVER,
+    /** The option {@code user}, which runs all transactions. A router admits only this account. */
+    USER,
+    /**
+     * On started nodes, the members' own account, which works before any user exists and in every
+     * member state. On attached nodes, the same as {@link #USER}.
+     */
+    ADMINISTRATOR
+  }
+
+  private record PoolKey(
+      Account account, List<Node> seeds, ClusterConnectionMode mode, Duration timeout) {}
 
   private final Cluster cluster;
   private final Map<PoolKey, MongoClient> pools = new ConcurrentHashMap<>();
@@ -54,33 +70,46 @@ final class Connections implements AutoCloseable {
   }
 
   /** Returns a client that discovers the cluster from {@code seeds} and follows its primary. */
-  MongoClient getRoutingClient(List<Node> seeds, Duration timeout) {
+  MongoClient getRoutingClient(Account account, List<Node> seeds, Duration timeout) {
     return pools.computeIfAbsent(
-        new PoolKey(seeds, ClusterConnectionMode.MULTIPLE, timeout), this::createClient);
+        new PoolKey(account, seeds, ClusterConnectionMode.MULTIPLE, timeout), this::createClient);
   }
 
   /** Returns a client that contacts {@code node} alone, whatever its state. */
-  MongoClient getDirectClient(Node node, Duration timeout) {
+  MongoClient getDirectClient(Account account, Node node, Duration timeout) {
     return pools.computeIfAbsent(
-        new PoolKey(List.of(node), ClusterConnectionMode.SINGLE, timeout), this::createClient);
+        new PoolKey(account, List.of(node), ClusterConnectionMode.SINGLE, timeout),
+        this::createClient);
   }
 
   Document runAdminCommand(Node node, Document command, Duration timeout) {
-    return getDirectClient(node, timeout).getDatabase("admin").runCommand(command);
+    return runAdminCommand(Account.ADMINISTRATOR, node, command, timeout);
+  }
+
+  Document runAdminCommand(Account account, Node node, Document command, Duration timeout) {
+    return getDirectClient(account, node, timeout).getDatabase("admin").runCommand(command);
   }
 
   /** Returns the reply to {@code isMaster}. Its successor {@code hello} is missing in 4.2.6. */
   Document describeNode(Node node) {
-    return runAdminCommand(node, new Document("isMaster", 1), NodeProbe.TIMEOUT);
+    return runAdminCommand(Account.OBSERVER, node, new Document("isMaster", 1), NodeProbe.TIMEOUT);
   }
 
   private MongoClient createClient(PoolKey key) {
-    return MongoClients.create(createSettings(key.seeds(), key.mode(), key.timeout()));
+    MongoClientSettings.Builder settings =
+        MongoClientSettings.builder(
+            createSettings(key.account(), key.seeds(), key.mode(), key.timeout()));
+    if (key.account() == Account.ADMINISTRATOR && !CommonOptions.isAttached(cluster)) {
+      settings.credential(
+          MongoCredential.createScramSha256Credential(
+              "__system", "local", cluster.getOption(PluginOption.RUN_SECRET).toCharArray()));
+    }
+    return MongoClients.create(settings.build());
   }
 
   /** The connection parameters override the defaults that precede them. */
   MongoClientSettings createSettings(
-      List<Node> seeds, ClusterConnectionMode mode, Duration timeout) {
+      Account account, List<Node> seeds, ClusterConnectionMode mode, Duration timeout) {
     long timeoutMillis = timeout.toMillis();
     return MongoClientSettings.builder()
         .applyToClusterSettings(
@@ -90,7 +119,7 @@ final class Connections implements AutoCloseable {
         .applyToServerSettings(
             builder -> builder.heartbeatFrequency(HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS))
         .applyToConnectionPoolSettings(builder -> builder.maxSize(0)) // No limit.
-        .applyConnectionString(new ConnectionString(formatUrl(seeds)))
+        .applyConnectionString(new ConnectionString(formatUrl(account, seeds)))
         .applicationName(CommonOptions.getTableName(cluster))
         .retryReads(false)
         .retryWrites(false)
@@ -101,11 +130,17 @@ final class Connections implements AutoCloseable {
   }
 
   /** The login is part of the URL, so that parameters such as authMechanism apply to it. */
-  private String formatUrl(List<Node> seeds) {
+  private String formatUrl(Account account, List<Node> seeds) {
     String password = CommonOptions.getPassword(cluster);
     String parameters = CommonOptions.getConnectionParameters(cluster);
-    if (password.isEmpty()) {
-      return "mongodb://%s/?%s".formatted(formatAddresses(seeds), parameters);
+    if (password.isEmpty() || (account != Account.USER && !CommonOptions.isAttached(cluster))) {
+      // A login's parameters are invalid without a user.
+      return "mongodb://%s/?%s"
+          .formatted(
+              formatAddresses(seeds),
+              password.isEmpty()
+                  ? parameters
+                  : parameters.replaceAll("(?i)(^|[&;])auth(Source|Mechanism\\w*)=[^&;]*", ""));
     }
     return "mongodb://%s:%s@%s/?authSource=%s&%s"
         .formatted(

@@ -14,6 +14,7 @@ import io.isoproof.api.Database;
 import io.isoproof.api.Node;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.NodeProbe;
+import io.isoproof.databases.mongodb.Connections.Account;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,7 @@ final class MongoDbDatabase implements Database {
 
   @Override
   public Client openClient(Node node, Duration timeout) {
-    MongoClient client = connections.getRoutingClient(topology.getSeeds(), timeout);
+    MongoClient client = connections.getRoutingClient(Account.USER, topology.getSeeds(), timeout);
     MongoDatabase database = client.getDatabase(databaseName);
     return new MongoDbClient(
         client,
@@ -86,8 +87,8 @@ final class MongoDbDatabase implements Database {
     boolean sharded = !topology.routers().isEmpty();
     MongoClient client =
         sharded
-            ? connections.getRoutingClient(topology.routers(), timeout)
-            : connections.getDirectClient(node, timeout);
+            ? connections.getRoutingClient(Account.USER, topology.routers(), timeout)
+            : connections.getDirectClient(Account.USER, node, timeout);
     MongoCollection<Document> collection =
         client
             .getDatabase(databaseName)
@@ -165,6 +166,7 @@ final class MongoDbDatabase implements Database {
   @Override
   public void setUp() {
     formation.formCluster();
+
     MongoDatabase admin = getAdministrationClient().getDatabase("admin");
     Document description = admin.runCommand(new Document("isMaster", 1));
     if (isRouter(description)) {
@@ -222,7 +224,8 @@ final class MongoDbDatabase implements Database {
     }
     routers.forEach(
         router ->
-            abortOpenTransactions(connections.getDirectClient(router, ClusterFormation.TIMEOUT)));
+            abortOpenTransactions(
+                connections.getDirectClient(Account.USER, router, ClusterFormation.TIMEOUT)));
     getDatabase().getCollection(collectionName).drop();
   }
 
@@ -268,7 +271,8 @@ final class MongoDbDatabase implements Database {
   }
 
   private MongoClient getAdministrationClient() {
-    return connections.getRoutingClient(topology.getSeeds(), ClusterFormation.TIMEOUT);
+    return connections.getRoutingClient(
+        Account.USER, topology.getSeeds(), ClusterFormation.TIMEOUT);
   }
 
   @Override

@@ -4,8 +4,10 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.PluginOption;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.Installation;
+import io.isoproof.databases.common.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,10 +39,9 @@ final class MongoDbLauncher implements NodeLauncher {
   @Override
   public NodeCommand prepareStart(Node node, Path directory, boolean firstStart)
       throws IOException {
-    if (!CommonOptions.getPassword(cluster).isEmpty()) {
-      throw new IOException(
-          "option 'password' is for an attached MongoDB cluster. Started nodes have no users.");
-    }
+    Path keyFile =
+        SecretFiles.writeFile(
+            directory.resolve("members.key"), cluster.getOption(PluginOption.RUN_SECRET));
     Optional<Topology.ReplicaSet> replicaSet = topology.findReplicaSet(node);
     List<String> arguments = new ArrayList<>();
     if (replicaSet.isPresent()) {
@@ -52,6 +53,9 @@ final class MongoDbLauncher implements NodeLauncher {
         List.of(
             "--bind_ip=" + node.host(),
             "--port=" + node.port(),
+            "--keyFile=" + keyFile.toAbsolutePath(),
+            // A shard has no users of its own, so any local user could create the first.
+            "--setParameter=enableLocalhostAuthBypass=0",
             "--nounixsocket",
             "--noscripting"));
     if (cluster.nodes().stream().anyMatch(member -> member.host().contains(":"))) {

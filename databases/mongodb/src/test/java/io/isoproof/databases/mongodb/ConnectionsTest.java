@@ -67,7 +67,7 @@ class ConnectionsTest {
     List<Node> nodes = List.of(new Node(0, "n1", "127.0.0.1", 27017));
     try (Connections connections = new Connections(new Cluster("run", nodes, options))) {
       return connections.createSettings(
-          nodes, ClusterConnectionMode.MULTIPLE, Duration.ofSeconds(3));
+          Connections.Account.USER, nodes, ClusterConnectionMode.MULTIPLE, Duration.ofSeconds(3));
     }
   }
 }

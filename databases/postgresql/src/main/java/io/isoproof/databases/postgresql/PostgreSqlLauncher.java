@@ -57,7 +57,7 @@ record PostgreSqlLauncher(Cluster cluster, Installation installation) implements
                 "--hot_standby_feedback=on",
                 "--wal_retrieve_retry_interval=200ms"));
     command.addAll(CommonOptions.getServerArguments(cluster, LOG_REDIRECTION));
-    Map<String, String> environment = StartScript.createEnvironment(cluster, node, installation);
+    Map<String, String> environment = StartScript.createEnvironment(cluster, installation);
     Node primary = cluster.nodes().getFirst();
     environment.put("PRIMARY_HOST", node.equals(primary) ? "" : primary.host());
     environment.put("PRIMARY_PORT", Integer.toString(primary.port()));

@@ -4,13 +4,9 @@ set -euo pipefail
 export PATH=$INSTALLATION_DIRECTORY/bin:$PATH PGPASSWORD=$DATABASE_PASSWORD LC_ALL=C
 
 initialize_primary() {
-  local method=trust options=(--pgdata=data.new --username="$DATABASE_USER" --encoding=UTF8)
-  if [[ -n $DATABASE_PASSWORD ]]; then
-    method=scram-sha-256
-    initdb "${options[@]}" --auth=$method --pwfile=<(printf '%s\n' "$DATABASE_PASSWORD")
-  else
-    initdb "${options[@]}" --auth=$method
-  fi
+  local method=scram-sha-256
+  initdb --pgdata=data.new --username="$DATABASE_USER" --encoding=UTF8 --auth=$method \
+    --pwfile=<(printf '%s\n' "$DATABASE_PASSWORD")
   printf 'host %s all all %s\n' all $method replication $method >data.new/pg_hba.conf
   postgres --single -D data.new template1 <<<"CREATE DATABASE \"$DATABASE_NAME\""
 }

@@ -56,7 +56,8 @@ class PostgreSqlPluginTest {
             .toList();
     var launcher =
         new PostgreSqlLauncher(
-            new Cluster("run", nodes, Map.of("database", "test", "user", "test")),
+            new Cluster(
+                "run", nodes, Map.of("database", "test", "user", "test", "run-secret", "secret")),
             new Installation("postgresql-18", directory));
 
     var command = (NodeCommand.Foreground) launcher.prepareStart(nodes.getFirst(), directory, true);

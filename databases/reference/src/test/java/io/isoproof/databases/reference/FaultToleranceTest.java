@@ -171,7 +171,7 @@ class FaultToleranceTest {
   void firstLeaderReplacesItsUnreplicatedFirstEntry() throws Exception {
     cluster = new LocalCluster(directory, 3, Map.of());
     Node firstLeader = cluster.getNodes().getFirst();
-    try (var voter = new VoteOnlyPeer(LocalCluster.RUN_ID, cluster.getNodes().get(1))) {
+    try (var voter = new VoteOnlyPeer(cluster.getCluster(), cluster.getNodes().get(1))) {
       cluster.startNodes(List.of(firstLeader));
       LocalCluster.waitUntil(voter::hasSeenLeader);
       Thread.sleep(ELECTION_OBSERVATION_PERIOD);

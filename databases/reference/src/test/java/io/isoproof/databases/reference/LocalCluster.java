@@ -7,6 +7,7 @@ import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
+import io.isoproof.api.PluginOption;
 import io.isoproof.databases.reference.peer.BoundsFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,13 +47,23 @@ final class LocalCluster implements AutoCloseable {
         IntStream.range(0, nodeCount)
             .mapToObj(index -> new Node(index, "n" + (index + 1), subnet + (index + 1), 17_400))
             .toList();
-    cluster = new Cluster(RUN_ID, nodes, options);
+    cluster = new Cluster(RUN_ID, nodes, addRunSecret(options));
     database = plugin.openDatabase(cluster);
   }
 
   /** Sets the plugin options of the nodes that start from now on. */
   void setOptions(Map<String, String> options) {
-    cluster = new Cluster(cluster.runId(), cluster.nodes(), options);
+    cluster = new Cluster(cluster.runId(), cluster.nodes(), addRunSecret(options));
+  }
+
+  private static Map<String, String> addRunSecret(Map<String, String> options) {
+    Map<String, String> allOptions = new HashMap<>(options);
+    allOptions.put(PluginOption.RUN_SECRET, "secret-of-the-run");
+    return allOptions;
+  }
+
+  Cluster getCluster() {
+    return cluster;
   }
 
   /** Makes the nodes that start from now on size themselves for one core. */
@@ -98,9 +109,11 @@ final class LocalCluster implements AutoCloseable {
                   .prepareStart(node, getDirectory(node), !processes.containsKey(node));
       List<String> arguments = new ArrayList<>(command.arguments());
       arguments.addAll(1, javaOptions);
+      ProcessBuilder builder = new ProcessBuilder(arguments);
+      builder.environment().putAll(command.environment());
       processes.put(
           node,
-          new ProcessBuilder(arguments)
+          builder
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(node).toFile()))
               .start());

@@ -2,6 +2,7 @@ package io.isoproof.databases.reference.client;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
+import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
@@ -95,7 +96,7 @@ final class LeaderLocator {
   private NodeConnection getConnection(Node node) {
     NodeConnection connection = connections.get(node);
     if (connection == null || !connection.isOpen()) {
-      connection = new NodeConnection(node, eventLoop);
+      connection = new NodeConnection(node, new AccessToken(cluster), eventLoop);
       connections.put(node, connection);
     }
     return connection;

@@ -1,6 +1,7 @@
 package io.isoproof.databases.reference.client;
 
 import io.isoproof.api.Node;
+import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.Port;
 import io.netty.bootstrap.Bootstrap;
@@ -40,7 +41,7 @@ final class NodeConnection {
   /**
    * Starts to connect. Requests wait for the connection, and {@link #close} cancels the attempt.
    */
-  NodeConnection(Node node, EventLoopGroup eventLoop) {
+  NodeConnection(Node node, AccessToken token, EventLoopGroup eventLoop) {
     this.node = node;
     connectAttempt =
         new Bootstrap()
@@ -48,6 +49,15 @@ final class NodeConnection {
             .channel(NioSocketChannel.class)
             .handler(Frames.createInitializer(Frames.MAX_REPLY_LENGTH, ReplyHandler::new))
             .connect(Port.CLIENT.getAddress(node));
+    // Listeners run in order, so the token precedes each request, whose flush also sends it.
+    connectAttempt.addListener(
+        _ -> {
+          Channel channel = connectAttempt.channel();
+          if (channel.isActive()) {
+            channel.write(
+                Frames.createFrame(channel, 0, Frames.AUTHENTICATE).writeBytes(token.getBytes()));
+          }
+        });
   }
 
   Node getNode() {

@@ -5,6 +5,7 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
+import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
@@ -19,12 +20,14 @@ public final class ReferenceDatabase implements Database {
   private static final long PRIMARY_TIMEOUT_MILLIS = 500;
 
   private final List<Node> nodes;
+  private final AccessToken token;
   private final EventLoopGroup eventLoop = Frames.createEventLoop("reference-client");
   private final LeaderLocator locator;
   private final TransactionSender sender;
 
   public ReferenceDatabase(Cluster cluster) {
     nodes = cluster.nodes();
+    token = new AccessToken(cluster);
     locator = new LeaderLocator(cluster, eventLoop);
     sender = new TransactionSender(locator);
   }
@@ -42,7 +45,7 @@ public final class ReferenceDatabase implements Database {
     locator.extendConnectionTimeout(timeout);
     // The node rejects this request if it belongs to another run.
     locator.requestStatus(node).get();
-    return Optional.of(new PinnedClient(new NodeConnection(node, eventLoop), timeout));
+    return Optional.of(new PinnedClient(new NodeConnection(node, token, eventLoop), timeout));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.peer;
 
+import io.isoproof.databases.reference.protocol.AccessToken;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -34,9 +35,13 @@ public final class PeerConnection implements AutoCloseable {
 
   /** Connects {@code socket}. The caller closes it, and can cancel the attempt by doing so. */
   public static PeerConnection connectSocket(
-      Socket socket, InetSocketAddress address, Duration readTimeout) throws IOException {
+      Socket socket, InetSocketAddress address, AccessToken token, Duration readTimeout)
+      throws IOException {
     socket.connect(address, CONNECT_TIMEOUT_MILLIS);
-    return new PeerConnection(socket, readTimeout);
+    PeerConnection connection = new PeerConnection(socket, readTimeout);
+    connection.output.write(token.getBytes());
+    connection.output.flush();
+    return connection;
   }
 
   public DataInputStream getInput() {

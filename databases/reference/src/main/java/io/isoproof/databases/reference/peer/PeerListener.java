@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.peer;
 
+import io.isoproof.databases.reference.protocol.AccessToken;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -16,11 +17,14 @@ public final class PeerListener implements AutoCloseable {
 
   private final ServerSocket serverSocket = new ServerSocket();
   private final String threadName;
+  private final AccessToken token;
   private final CheckedConsumer<PeerConnection, IOException> handler;
 
-  public PeerListener(String threadName, CheckedConsumer<PeerConnection, IOException> handler)
+  public PeerListener(
+      String threadName, AccessToken token, CheckedConsumer<PeerConnection, IOException> handler)
       throws IOException {
     this.threadName = threadName;
+    this.token = token;
     this.handler = handler;
   }
 
@@ -48,7 +52,11 @@ public final class PeerListener implements AutoCloseable {
 
   private void serveConnection(Socket socket) {
     try (socket) {
-      handler.accept(new PeerConnection(socket, IDLE_TIMEOUT));
+      PeerConnection connection = new PeerConnection(socket, IDLE_TIMEOUT);
+      if (!token.matches(connection.getInput().readNBytes(token.getLength()))) {
+        throw new IOException("the peer lacks the run's secret");
+      }
+      handler.accept(connection);
     } catch (IOException e) {
       LOGGER.debug("The connection from {} ended", socket.getRemoteSocketAddress(), e);
     }

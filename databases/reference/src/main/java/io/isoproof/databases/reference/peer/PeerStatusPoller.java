@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.peer;
 
+import io.isoproof.databases.reference.protocol.AccessToken;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -22,17 +23,20 @@ final class PeerStatusPoller implements Runnable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final List<RaftPeer> peers;
+  private final AccessToken token;
   private final RecoveryGuard guard;
   private final Supplier<PeerStatus> localStatus;
   private final DivisionInfo raftState;
 
   PeerStatusPoller(
       List<RaftPeer> peers,
+      AccessToken token,
       RecoveryGuard guard,
       Supplier<PeerStatus> localStatus,
       DivisionInfo raftState) {
     this.raftState = raftState;
     this.peers = peers;
+    this.token = token;
     this.guard = guard;
     this.localStatus = localStatus;
   }
@@ -63,16 +67,16 @@ final class PeerStatusPoller implements Runnable {
 
   private List<PeerStatus> requestStatuses() {
     return peers.stream()
-        .gather(Gatherers.mapConcurrent(Math.max(1, peers.size()), PeerStatusPoller::requestStatus))
+        .gather(Gatherers.mapConcurrent(Math.max(1, peers.size()), this::requestStatus))
         .flatMap(Optional::stream)
         .toList();
   }
 
-  private static Optional<PeerStatus> requestStatus(RaftPeer peer) {
+  private Optional<PeerStatus> requestStatus(RaftPeer peer) {
     try (Socket socket = new Socket()) {
       PeerConnection connection =
           PeerConnection.connectSocket(
-              socket, NetUtils.createSocketAddr(peer.getAddress()), SocketRpc.REPLY_TIMEOUT);
+              socket, NetUtils.createSocketAddr(peer.getAddress()), token, SocketRpc.REPLY_TIMEOUT);
       connection.getOutput().writeByte(SocketRpc.STATUS);
       connection.getOutput().flush();
       return Optional.of(PeerStatus.readFrom(connection.getInput()));

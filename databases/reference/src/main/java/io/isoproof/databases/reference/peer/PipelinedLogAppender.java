@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.peer;
 
+import io.isoproof.databases.reference.protocol.AccessToken;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -44,6 +45,7 @@ final class PipelinedLogAppender extends LogAppenderBase {
 
   private final Semaphore quorumSlots;
   private final BoundsFile boundsFile;
+  private final AccessToken token;
   private final long leaderTerm = getServer().getInfo().getCurrentTerm();
   private final Semaphore notifications = new Semaphore(0);
   private volatile @Nullable Socket socket;
@@ -54,10 +56,12 @@ final class PipelinedLogAppender extends LogAppenderBase {
       LeaderState state,
       FollowerInfo follower,
       Semaphore quorumSlots,
-      BoundsFile boundsFile) {
+      BoundsFile boundsFile,
+      AccessToken token) {
     super(server, state, follower);
     this.quorumSlots = quorumSlots;
     this.boundsFile = boundsFile;
+    this.token = token;
   }
 
   /** Replies arrive in request order, so they need no call IDs. */
@@ -93,6 +97,7 @@ final class PipelinedLogAppender extends LogAppenderBase {
             PeerConnection.connectSocket(
                 newSocket,
                 NetUtils.createSocketAddr(getFollower().getPeer().getAddress()),
+                token,
                 SocketRpc.REPLY_TIMEOUT);
         findCommonEntry(connection);
         streamEntries(connection);

@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.peer;
 
+import io.isoproof.databases.reference.protocol.AccessToken;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -46,11 +47,13 @@ final class SocketRpc implements RaftServerRpc {
   private final RaftServer server;
   private final InetSocketAddress address;
   private final Map<RaftPeerId, String> peerAddresses = new ConcurrentHashMap<>();
+  private final AccessToken token;
   private final RecoveryGuard guard;
   private volatile @Nullable PeerListener listener;
 
-  SocketRpc(RaftServer server, InetSocketAddress address, RecoveryGuard guard) {
+  SocketRpc(RaftServer server, InetSocketAddress address, AccessToken token, RecoveryGuard guard) {
     this.server = server;
+    this.token = token;
     this.guard = guard;
     this.address = address;
   }
@@ -75,7 +78,7 @@ final class SocketRpc implements RaftServerRpc {
 
   @Override
   public void start() throws IOException {
-    listener = new PeerListener("raft-server", this::serveRequests);
+    listener = new PeerListener("raft-server", token, this::serveRequests);
     listener.startListening(address);
     RaftServer.Division division = getDivision();
     List<RaftPeer> peers =
@@ -85,7 +88,9 @@ final class SocketRpc implements RaftServerRpc {
     Thread.ofPlatform()
         .daemon()
         .name("recovery")
-        .start(new PeerStatusPoller(peers, guard, () -> getStatus(division), division.getInfo()));
+        .start(
+            new PeerStatusPoller(
+                peers, token, guard, () -> getStatus(division), division.getInfo()));
   }
 
   private RaftServer.Division getDivision() throws IOException {
@@ -149,7 +154,8 @@ final class SocketRpc implements RaftServerRpc {
     InetSocketAddress peerAddress =
         NetUtils.createSocketAddr(peerAddresses.get(RaftPeerId.valueOf(peerId)));
     try (Socket socket = new Socket()) {
-      PeerConnection connection = PeerConnection.connectSocket(socket, peerAddress, REPLY_TIMEOUT);
+      PeerConnection connection =
+          PeerConnection.connectSocket(socket, peerAddress, token, REPLY_TIMEOUT);
       connection.sendRequest(type, request);
       return connection.receiveMessage(replyParser);
     }

@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.peer;
 
+import io.isoproof.databases.reference.protocol.AccessToken;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.apache.ratis.RaftConfigKeys;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class SocketRpcType implements RpcType {
   private static final String ADDRESS_PROPERTY = "isoproof.reference.address";
   private static final String GUARD_PARAMETER = "isoproof.reference.guard";
+  private static final String TOKEN_PARAMETER = "isoproof.reference.token";
 
   /** With a spare slot, one slow or failed follower delays no commit. */
   private static final int SPARE_QUORUM_SLOTS = 1;
@@ -30,10 +32,14 @@ public final class SocketRpcType implements RpcType {
     properties.set(ADDRESS_PROPERTY, address);
   }
 
-  /** Returns the parameters that give a Ratis server's transport its {@code guard}. */
-  public static Parameters createParameters(RecoveryGuard guard) {
+  /**
+   * Returns the parameters that give a Ratis server's transport its {@code guard} and {@code
+   * token}.
+   */
+  public static Parameters createParameters(RecoveryGuard guard, AccessToken token) {
     Parameters parameters = new Parameters();
     parameters.put(GUARD_PARAMETER, guard, RecoveryGuard.class);
+    parameters.put(TOKEN_PARAMETER, token, AccessToken.class);
     return parameters;
   }
 
@@ -45,14 +51,17 @@ public final class SocketRpcType implements RpcType {
   @Override
   public RpcFactory newFactory(Parameters parameters) {
     return new Factory(
-        Objects.requireNonNull(parameters.get(GUARD_PARAMETER, RecoveryGuard.class)));
+        Objects.requireNonNull(parameters.get(GUARD_PARAMETER, RecoveryGuard.class)),
+        Objects.requireNonNull(parameters.get(TOKEN_PARAMETER, AccessToken.class)));
   }
 
   private static final class Factory implements ServerFactory {
     private final RecoveryGuard guard;
+    private final AccessToken token;
     private @Nullable Semaphore quorumSlots;
 
-    Factory(RecoveryGuard guard) {
+    Factory(RecoveryGuard guard, AccessToken token) {
+      this.token = token;
       this.guard = guard;
     }
 
@@ -64,7 +73,10 @@ public final class SocketRpcType implements RpcType {
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
       return new SocketRpc(
-          server, NetUtils.createSocketAddr(server.getProperties().get(ADDRESS_PROPERTY)), guard);
+          server,
+          NetUtils.createSocketAddr(server.getProperties().get(ADDRESS_PROPERTY)),
+          token,
+          guard);
     }
 
     @Override
@@ -73,7 +85,8 @@ public final class SocketRpcType implements RpcType {
       if (quorumSlots == null) {
         quorumSlots = new Semaphore(server.getGroup().getPeers().size() / 2 + SPARE_QUORUM_SLOTS);
       }
-      return new PipelinedLogAppender(server, state, follower, quorumSlots, guard.getBoundsFile());
+      return new PipelinedLogAppender(
+          server, state, follower, quorumSlots, guard.getBoundsFile(), token);
     }
   }
 }

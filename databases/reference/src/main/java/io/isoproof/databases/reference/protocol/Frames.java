@@ -18,6 +18,9 @@ import java.util.function.Supplier;
  * the same ID, a result byte and, for {@link #OK}, a body.
  */
 public final class Frames {
+  /** Request type, and each connection's first. The body is the {@link AccessToken}. No reply. */
+  public static final byte AUTHENTICATE = 0;
+
   /**
    * Request type. The body is the run ID. The reply is the 64-bit term in which the node leads, or
    * {@link #NO_TERM}, then a byte that is 1 if it has caught up, then the name of the leader if the

@@ -3,6 +3,7 @@ package io.isoproof.databases.reference.replication;
 import io.isoproof.api.Node;
 import io.isoproof.databases.reference.peer.PeerConnection;
 import io.isoproof.databases.reference.peer.PeerListener;
+import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Port;
 import io.isoproof.databases.reference.storage.CheckpointStore;
 import java.io.IOException;
@@ -24,16 +25,19 @@ final class CheckpointTransfer {
 
   private final CheckpointStore checkpoints;
   private final List<Node> nodes;
+  private final AccessToken token;
 
-  CheckpointTransfer(CheckpointStore checkpoints, List<Node> nodes) {
+  CheckpointTransfer(CheckpointStore checkpoints, List<Node> nodes, AccessToken token) {
     this.checkpoints = checkpoints;
     this.nodes = nodes;
+    this.token = token;
   }
 
   /** Serves other nodes until the process exits. */
   void startServer(Node localNode) throws IOException {
     new PeerListener(
             "checkpoint-server",
+            token,
             connection ->
                 checkpoints.exportChanges(connection.getInput().readLong(), connection.getOutput()))
         .startListening(Port.CHECKPOINT.getAddress(localNode));
@@ -45,7 +49,8 @@ final class CheckpointTransfer {
         nodes.stream().filter(node -> node.name().equals(sourceName)).findAny().orElseThrow();
     try (Socket socket = new Socket()) {
       PeerConnection connection =
-          PeerConnection.connectSocket(socket, Port.CHECKPOINT.getAddress(source), READ_TIMEOUT);
+          PeerConnection.connectSocket(
+              socket, Port.CHECKPOINT.getAddress(source), token, READ_TIMEOUT);
       connection.getOutput().writeLong(checkpoints.getPosition().index());
       connection.getOutput().flush();
       checkpoints.importChanges(connection.getInput());

@@ -5,6 +5,7 @@ import io.isoproof.api.Node;
 import io.isoproof.databases.reference.peer.BoundsFile;
 import io.isoproof.databases.reference.peer.RecoveryGuard;
 import io.isoproof.databases.reference.peer.SocketRpcType;
+import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.storage.CheckpointStore;
 import io.isoproof.databases.reference.transaction.CommitBatch;
@@ -59,7 +60,8 @@ public final class Replica {
       throws IOException {
     this.engine = engine;
     this.minEntryInterval = minEntryInterval;
-    CheckpointTransfer transfer = new CheckpointTransfer(checkpoints, cluster.nodes());
+    AccessToken token = new AccessToken(cluster);
+    CheckpointTransfer transfer = new CheckpointTransfer(checkpoints, cluster.nodes(), token);
     transfer.startServer(node);
     BoundsFile boundsFile = new BoundsFile(BoundsFile.resolvePath(cluster.runId(), node));
     guard = new RecoveryGuard(boundsFile);
@@ -79,7 +81,7 @@ public final class Replica {
             .setServerId(RaftSettings.getPeerId(node))
             .setGroup(group)
             .setProperties(RaftSettings.createProperties(node, directory, retainedEntryCount))
-            .setParameters(SocketRpcType.createParameters(guard))
+            .setParameters(SocketRpcType.createParameters(guard, token))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(stateMachine)
             .build();

@@ -2,6 +2,7 @@ package io.isoproof.databases.reference.server;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
+import io.isoproof.api.PluginOption;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,10 +14,10 @@ import java.util.Queue;
 
 /**
  * The command line of a node: {@code DIRECTORY RUN_ID NODE_INDEX NODE_COUNT (NAME HOST PORT)...
- * (OPTION VALUE)...}.
+ * (OPTION VALUE)...}. The run's secret is not among those options.
  */
 record NodeArguments(Path directory, Cluster cluster, Node node) {
-  static NodeArguments parseArguments(List<String> arguments) {
+  static NodeArguments parseArguments(List<String> arguments, String runSecret) {
     Queue<String> remaining = new ArrayDeque<>(arguments);
     Path directory = Path.of(remaining.remove());
     String runId = remaining.remove();
@@ -28,7 +29,7 @@ record NodeArguments(Path directory, Cluster cluster, Node node) {
           new Node(
               index, remaining.remove(), remaining.remove(), Integer.parseInt(remaining.remove())));
     }
-    Map<String, String> options = new HashMap<>();
+    Map<String, String> options = new HashMap<>(Map.of(PluginOption.RUN_SECRET, runSecret));
     while (!remaining.isEmpty()) {
       options.put(remaining.remove(), remaining.remove());
     }
@@ -41,7 +42,9 @@ record NodeArguments(Path directory, Cluster cluster, Node node) {
     cluster
         .nodes()
         .forEach(peer -> Collections.addAll(arguments, peer.name(), peer.host(), peer.port()));
-    cluster.options().forEach((name, value) -> Collections.addAll(arguments, name, value));
+    Map<String, String> options = new HashMap<>(cluster.options());
+    options.remove(PluginOption.RUN_SECRET);
+    options.forEach((name, value) -> Collections.addAll(arguments, name, value));
     return arguments.stream().map(Object::toString).toList();
   }
 }

@@ -1,6 +1,7 @@
 package io.isoproof.databases.reference.server;
 
 import io.isoproof.api.Cluster;
+import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.Port;
 import io.isoproof.databases.reference.replication.Replica;
@@ -13,6 +14,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +26,9 @@ public final class NodeMain {
 
   public static void main(String[] arguments) {
     try {
-      startNode(NodeArguments.parseArguments(List.of(arguments))).awaitFailure();
+      String runSecret =
+          Objects.requireNonNull(System.getenv(AccessToken.VARIABLE), AccessToken.VARIABLE);
+      startNode(NodeArguments.parseArguments(List.of(arguments), runSecret)).awaitFailure();
       LOGGER.error("Replication has stopped");
     } catch (Exception e) {
       LOGGER.error("The node failed", e);
@@ -58,7 +62,7 @@ public final class NodeMain {
         .childHandler(
             Frames.createInitializer(
                 Frames.MAX_REQUEST_LENGTH,
-                () -> new RequestHandler(cluster.runId(), engine, replica, pacing)))
+                () -> new RequestHandler(cluster, engine, replica, pacing)))
         .bind(Port.CLIENT.getAddress(arguments.node()))
         .syncUninterruptibly();
     LOGGER.info("Listening on {}", arguments.node().formatAddress());

@@ -4,7 +4,9 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.PluginOption;
 import io.isoproof.databases.reference.peer.BoundsFile;
+import io.isoproof.databases.reference.protocol.AccessToken;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -57,7 +60,8 @@ public final class ReferenceLauncher implements NodeLauncher {
     }
     Collections.addAll(command, "-cp", getAbsoluteClassPath(), NodeMain.class.getName());
     command.addAll(new NodeArguments(directory.toAbsolutePath(), cluster, node).formatArguments());
-    return new NodeCommand.Foreground(command);
+    return new NodeCommand.Foreground(
+        command, Map.of(AccessToken.VARIABLE, cluster.getOption(PluginOption.RUN_SECRET)), "TERM");
   }
 
   private static String getAbsoluteClassPath() {

@@ -1,11 +1,14 @@
 package io.isoproof.databases.reference.server;
 
+import io.isoproof.api.Cluster;
 import io.isoproof.api.MicroOperation;
+import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
 import io.isoproof.databases.reference.replication.Replica;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -20,13 +23,16 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestHandler.class);
 
   private final String runId;
+  private final AccessToken token;
   private final TransactionEngine engine;
   private final Replica replica;
   private final RequestPacing pacing;
   private Duration announcedInterval = Duration.ZERO;
+  private boolean authenticated;
 
-  RequestHandler(String runId, TransactionEngine engine, Replica replica, RequestPacing pacing) {
-    this.runId = runId;
+  RequestHandler(Cluster cluster, TransactionEngine engine, Replica replica, RequestPacing pacing) {
+    runId = cluster.runId();
+    token = new AccessToken(cluster);
     this.engine = engine;
     this.replica = replica;
     this.pacing = pacing;
@@ -46,6 +52,13 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
     long requestId = request.readLong();
     byte type = request.readByte();
+    if (!authenticated) {
+      if (type != Frames.AUTHENTICATE || !token.matches(ByteBufUtil.getBytes(request))) {
+        throw new IllegalArgumentException("The client lacks the secret of run " + runId);
+      }
+      authenticated = true;
+      return;
+    }
     queuePacingNotice(context.channel(), requestId);
     switch (type) {
       case Frames.STATUS -> reportStatus(context.channel(), requestId, request);

@@ -43,7 +43,13 @@ public record StoreOptions(
           "local");
 
   public static final List<PluginOption> DEFINITIONS =
-      List.of(BUG, BUG_PROBABILITY, STALENESS, RETAINED_ENTRIES, READ_CONCERN);
+      List.of(
+          BUG,
+          BUG_PROBABILITY,
+          STALENESS,
+          RETAINED_ENTRIES,
+          READ_CONCERN,
+          PluginOption.ofRunSecret());
 
   /**
    * Parses {@code options}, with defaults for those that are absent.

@@ -200,6 +200,9 @@ class ReferenceClientTest {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf request)
         throws InterruptedException {
+      if (request.getByte(Long.BYTES) == Frames.AUTHENTICATE) {
+        return;
+      }
       ByteBuf reply = Unpooled.buffer().writeLong(request.readLong());
       context.write(
           reply.copy().writeByte(Frames.PACING_NOTICE).writeLong(requestInterval.toNanos()));

@@ -1,6 +1,8 @@
 package io.isoproof.databases.reference.peer;
 
+import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
+import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Port;
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
@@ -10,11 +12,12 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 /** Acts as a node that grants every vote, and receives no entry. */
 public final class VoteOnlyPeer implements AutoCloseable {
   private final BoundsFile boundsFile;
-  private final PeerListener listener = new PeerListener("vote-only-peer", this::serveRequest);
+  private final PeerListener listener;
   private volatile boolean leaderSeen;
 
-  public VoteOnlyPeer(String runId, Node node) throws IOException {
-    boundsFile = new BoundsFile(BoundsFile.resolvePath(runId, node));
+  public VoteOnlyPeer(Cluster cluster, Node node) throws IOException {
+    listener = new PeerListener("vote-only-peer", new AccessToken(cluster), this::serveRequest);
+    boundsFile = new BoundsFile(BoundsFile.resolvePath(cluster.runId(), node));
     boundsFile.initializeBounds();
     listener.startListening(Port.RAFT.getAddress(node));
   }
