@@ -81,6 +81,7 @@ final class FollowCommand implements Callable<Integer> {
                 follower.getAnalyzedCount(),
                 follower.isCutOff(),
                 follower.listAnomalyTypes(),
+                follower.getAnomalyCounts(),
                 follower.isProofWritten()));
       }
       LockSupport.parkNanos(PROGRESS_INTERVAL.toNanos());

@@ -38,6 +38,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,7 @@ final class RunFollower {
   private @Nullable CheckerMessage lastAnswer;
   private long lastQueryId;
   private volatile long analyzedCount;
+  private volatile Map<String, Long> anomalyCounts = Map.of();
   private volatile boolean proofWritten;
   private volatile long readProgressNanos;
   private volatile @Nullable FinishCheck lastFinishRequest;
@@ -98,6 +100,10 @@ final class RunFollower {
 
   List<String> listAnomalyTypes() {
     return provenTypes.stream().map(AnomalyType::toString).toList();
+  }
+
+  Map<String, Long> getAnomalyCounts() {
+    return anomalyCounts;
   }
 
   boolean isProofWritten() {
@@ -160,12 +166,19 @@ final class RunFollower {
         history.publishUnsettledBlocks();
       }
       Duration pause = check.analyzeNewBlocks();
+      anomalyCounts = countProvenAnomalies();
       analyzedCount = history.getTransactionCount();
       if (pendingRequest.get() == null && isWarmUpDue()) {
         warmUpReporting();
       }
       awaitWakeUp(pause);
     }
+  }
+
+  private Map<String, Long> countProvenAnomalies() {
+    return check.countAnomalies().entrySet().stream()
+        .filter(entry -> provenTypes.contains(entry.getKey()))
+        .collect(Collectors.toMap(entry -> entry.getKey().toString(), Map.Entry::getValue));
   }
 
   /** A coordinator that takes over seals again, with the same transactions and a longer run log. */

@@ -24,6 +24,7 @@ class MultipleClustersTest {
     """;
     try (TestRun run = new TestRun(directory.resolve("run"), testFile)) {
       run.awaitTransactions(4_000);
+      run.awaitStatus("a count of anomalies", status -> !status.anomalyCounts().isEmpty());
       run.stopAfterCoverage();
       assertThat(run.awaitExit(1).standardOutput()).contains("In cluster c2:");
       JsonNode results = run.readResults();

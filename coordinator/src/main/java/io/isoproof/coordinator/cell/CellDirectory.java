@@ -206,6 +206,8 @@ final class CellDirectory {
         outcome == null ? status.checkerLag() : null,
         status.faults(),
         status.anomalyTypes(),
-        outcome);
+        outcome == null ? status.anomalyCounts() : Map.of(),
+        outcome,
+        List.of());
   }
 }

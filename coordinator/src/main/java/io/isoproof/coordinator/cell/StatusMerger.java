@@ -69,10 +69,19 @@ final class StatusMerger {
         outcome == null ? mergeCheckerLags() : null,
         all.stream().flatMap(status -> status.faults().stream()).toList(),
         all.stream().flatMap(status -> status.anomalyTypes().stream()).distinct().toList(),
+        outcome == null ? sumAnomalyCounts(all) : Map.of(),
         outcome,
         statusByCell.entrySet().stream()
             .map(entry -> describeCell(entry.getKey(), entry.getValue()))
             .toList());
+  }
+
+  private static Map<String, Long> sumAnomalyCounts(Collection<RunStatus> statuses) {
+    Map<String, Long> totals = new TreeMap<>();
+    statuses.forEach(
+        status ->
+            status.anomalyCounts().forEach((type, count) -> totals.merge(type, count, Long::sum)));
+    return totals;
   }
 
   /** The run is running while any cell is, and otherwise in the phase of its slowest cell. */

@@ -11,6 +11,7 @@ import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.CheckerLag;
 import io.isoproof.run.state.RunStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +148,9 @@ final class RunPhases {
         outcome == null ? measureCheckerLag() : null,
         supervisors.faults().getFaultLog().listOpenFaults(),
         supervisors.checker().listAnomalyTypes(),
-        outcome);
+        outcome == null ? supervisors.checker().getAnomalyCounts() : Map.of(),
+        outcome,
+        List.of());
   }
 
   private @Nullable CheckerLag measureCheckerLag() {

@@ -121,10 +121,15 @@ public sealed interface CheckerMessage {
    * @param analyzedCount the number of transactions that are analyzed
    * @param cutOff whether the checker does not hear from a majority of the recorders
    * @param anomalyTypes the types proven so far, for a coordinator that has taken over
+   * @param anomalyCounts the number of anomalies so far, for those of the types that have a count
    * @param proofWritten whether {@code proofs/} on the checker's machine has a proof of one of them
    */
   record Progress(
-      long analyzedCount, boolean cutOff, List<String> anomalyTypes, boolean proofWritten)
+      long analyzedCount,
+      boolean cutOff,
+      List<String> anomalyTypes,
+      Map<String, Long> anomalyCounts,
+      boolean proofWritten)
       implements CheckerMessage {}
 
   /** Output: the first proof of an anomaly type. See {@link Progress#proofWritten}. */

@@ -58,6 +58,7 @@ public final class CheckerSupervisor {
   private final CheckerPool pool;
   private final CheckerLagTracker lagTracker = new CheckerLagTracker();
   private final Set<String> anomalyTypes = new LinkedHashSet<>();
+  private Map<String, Long> anomalyCounts = Map.of();
   private final Map<AgentSession, CheckerMessage.CheckFinished> resultsByAgent =
       new LinkedHashMap<>();
   private final Map<AgentSession, Integer> transferFailureCountByAgent = new HashMap<>();
@@ -85,6 +86,11 @@ public final class CheckerSupervisor {
 
   public List<String> listAnomalyTypes() {
     return List.copyOf(anomalyTypes);
+  }
+
+  /** Returns the counts of the most advanced checker, by type. */
+  public Map<String, Long> getAnomalyCounts() {
+    return anomalyCounts;
   }
 
   public CheckerLag measureLag(long recordedTotal) {
@@ -135,7 +141,11 @@ public final class CheckerSupervisor {
               long analyzedCount,
               boolean cutOff,
               var types,
+              var counts,
               boolean proofWritten)) {
+        if (analyzedCount >= pool.getAnalyzedCount()) {
+          anomalyCounts = counts;
+        }
         types.forEach(type -> recordAnomaly(agent, type, proofWritten));
         pool.recordProgress(
             agent, analyzedCount, cutOff && recorders.hasMajority() && !context.log().isStalled());

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +48,7 @@ class CellSummaryTest {
             MANIFEST,
             Map.of(
                 "cell1", createStatus(RunPhase.RUNNING, 1_000, List.of()),
-                "cell2", createStatus(RunPhase.RUNNING, 500, List.of()),
+                "cell2", createStatus(RunPhase.RUNNING, 500, List.of("G2-item")),
                 "cell3", createStatus(RunPhase.RUNNING, 1_000, List.of("G2-item"))),
             Set.of("cell3"),
             null);
@@ -55,7 +56,7 @@ class CellSummaryTest {
     assertThat(status.formatProgress())
         .isEqualTo(
             "5/30 s | 600 txn/s, 100% ok | p50 1.0 ms, p99 8.0 ms | 2,700 recorded | cell3 unreachable"
-                + " | checker 1 s behind (20 txn) | anomalies: G2-item");
+                + " | checker 1 s behind (20 txn) | anomalies: G2-item (1,400)");
     assertThat(status.formatDetails())
         .contains("20 agents", "cell2        5/30 s | 400 txn/s", "cell2/r1     active")
         .doesNotContain("cell3/r1");
@@ -124,6 +125,18 @@ class CellSummaryTest {
             List.of());
     CheckerLag lag = new CheckerLag(intervalMillis, 10);
     return new RunStatus(
-        "cell", phase, 1, 5_000, 30_000, 10, sample, lag, List.of(), anomalyTypes, null);
+        "cell",
+        phase,
+        1,
+        5_000,
+        30_000,
+        10,
+        sample,
+        lag,
+        List.of(),
+        anomalyTypes,
+        anomalyTypes.stream().collect(Collectors.toMap(type -> type, _ -> 700L)),
+        null,
+        List.of());
   }
 }

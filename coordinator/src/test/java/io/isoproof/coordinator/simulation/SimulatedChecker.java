@@ -72,6 +72,7 @@ final class SimulatedChecker extends SimulatedProcess {
               (long) SimulatedWorker.TRANSACTIONS_PER_TICK * run.history.transactions.size(),
               !run.recorders.hasMajority(this),
               List.copyOf(provenTypes),
+              Map.of(),
               proofWritten));
     }
     searchAnomalies();

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param checkerLag null before the workload and after the verdict
  * @param faults the faults that are intended, applied or stuck
  * @param anomalyTypes the types that the live checker has proven so far
+ * @param anomalyCounts by type, how many of those it has counted. Empty after the verdict, when
+ *     results.json has the final counts
  * @param outcome null until the run has finished
  * @param cells the state of each cell. The other components are then their totals
  */
@@ -37,6 +40,7 @@ public record RunStatus(
     @Nullable CheckerLag checkerLag,
     List<FaultRecord> faults,
     List<String> anomalyTypes,
+    Map<String, Long> anomalyCounts,
     @Nullable RunOutcome outcome,
     List<CellProgress> cells) {
   private static final int MAX_LISTED_FAULT_COUNT = 3;
@@ -44,9 +48,10 @@ public record RunStatus(
   public RunStatus {
     // Absent from the status files of earlier releases.
     cells = Objects.requireNonNullElse(cells, List.of());
+    anomalyCounts = Objects.requireNonNullElse(anomalyCounts, Map.of());
   }
 
-  /** Creates the status of a run without cells. */
+  /** Creates the status of a run without cells and without anomaly counts. */
   public RunStatus(
       String runId,
       RunPhase phase,
@@ -70,6 +75,7 @@ public record RunStatus(
         checkerLag,
         faults,
         anomalyTypes,
+        Map.of(),
         outcome,
         List.of());
   }
@@ -200,8 +206,16 @@ public record RunStatus(
                   faults.stream().filter(fault -> fault.state() == FaultState.STUCK).count()));
     }
     if (!anomalyTypes.isEmpty()) {
-      line.add("anomalies: " + String.join(", ", anomalyTypes));
+      line.add(
+          anomalyTypes.stream()
+              .map(this::formatAnomaly)
+              .collect(Collectors.joining(", ", "anomalies: ", "")));
     }
     return line.toString();
+  }
+
+  private String formatAnomaly(String type) {
+    Long count = anomalyCounts.get(type);
+    return count == null ? type : String.format(Locale.ROOT, "%s (%,d)", type, count);
   }
 }
