@@ -55,6 +55,8 @@ public record WorkerStatus(
     /** No task runs, and every completion is recorded. */
     IDLE,
     RUNNING,
-    SWEEPING
+    SWEEPING,
+    /** The process exits while idle, so {@code recordedBatchCount} covers all its operations. */
+    CLOSED
   }
 }

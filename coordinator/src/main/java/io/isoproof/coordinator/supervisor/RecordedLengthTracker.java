@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
 
 /**
  * Tracks how many batches of each worker stream are recorded, without relying on the disk of a
- * restarted recorder. A running process reports its length. After its exit, an active majority of
- * the recorders bounds it. Owned by the event loop.
+ * restarted recorder. A running process reports its length, and so does one that exits while idle.
+ * After any other exit, an active majority of the recorders bounds it. Owned by the event loop.
  */
 final class RecordedLengthTracker {
   /** The process of one stream, as of its last status. */
@@ -101,10 +101,18 @@ final class RecordedLengthTracker {
             ? nowMillis
             : nowMillis + WorkerSlot.STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
     for (WorkerStatus status : report.workerStatuses()) {
+      boolean closed = status.phase() == WorkerStatus.Phase.CLOSED;
       writersByStream.put(
           status.streamId(),
-          new Writer(agent.getName(), status.recordedBatchCount(), statusDeadlineMillis));
-      finalLengthsByStream.remove(status.streamId());
+          new Writer(
+              agent.getName(),
+              status.recordedBatchCount(),
+              closed ? Long.MIN_VALUE : statusDeadlineMillis));
+      if (closed) {
+        finalLengthsByStream.put(status.streamId(), status.recordedBatchCount());
+      } else {
+        finalLengthsByStream.remove(status.streamId());
+      }
     }
   }
 

@@ -396,6 +396,9 @@ public final class WorkerSupervisor {
   private void processReport(AgentSession agent, CoordinatorRequest.Report report) {
     long backlogEndMillis = backlogs.recordReport(agent);
     for (WorkerStatus status : report.workerStatuses()) {
+      if (status.phase() == WorkerStatus.Phase.CLOSED) {
+        continue; // It is no sign of a responsive process.
+      }
       invocationTotal = Math.max(invocationTotal, status.invocationTotal());
       if (status.workloadMillis() > 0) {
         reportedStartMillis =

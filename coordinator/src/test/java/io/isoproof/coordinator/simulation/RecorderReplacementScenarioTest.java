@@ -20,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Recorders that stop answering, in a simulated fleet run of 120 s with a standby. */
 class RecorderReplacementScenarioTest {
@@ -248,11 +247,33 @@ class RecorderReplacementScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the workers are stopped once the log is durable, but before the seal is stored",
-      withExceptions = AssertionError.class)
   void lostRecorderMovesIfAPeerRebootsAfterTheLastRecordIsDurable() {
     SimulatedRun run = startRun(1);
+    scheduleFailuresBeforeTheSeal(run);
+
+    awaitValidOutcome(run);
+  }
+
+  @Test
+  void diskIsKeptIfThePeersLackTheLastBatchOfAWorkerThatWasStoppedForTheSeal() {
+    SimulatedRun run = startRun(1);
+    scheduleFailuresBeforeTheSeal(run);
+    run.scheduleInPhase(
+        RunPhase.SEALING,
+        0,
+        () -> {
+          run.recorders.oldDiskLengths = new HashMap<>(run.recorders.getWorkerStreamLengths());
+          run.recorders.oldDiskLengths.merge(0, -1L, Long::sum);
+        });
+
+    run.awaitEnd();
+
+    assertThat(run.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.UNKNOWN);
+    assertThat(simulator.formatTrace()).contains("recorder r1 is not replaced");
+  }
+
+  /** The machine of r1 is lost, and that of r2 reboots. */
+  private void scheduleFailuresBeforeTheSeal(SimulatedRun run) {
     FailureInjector injector = new FailureInjector(run);
     run.scheduleInPhase(
         RunPhase.SEALING,
@@ -262,8 +283,6 @@ class RecorderReplacementScenarioTest {
               fleet.getMachine("recorder-1"), FailureKind.CRASH, FailureInjector.PERMANENT);
           injector.injectMachineFailure(fleet.getMachine("recorder-2"), FailureKind.CRASH, 1_000);
         });
-
-    awaitValidOutcome(run);
   }
 
   /** Makes {@code recorder} reply with a new incarnation, which one failed write starts. */

@@ -110,7 +110,8 @@ final class SimulatedRecorders {
   private final Map<Integer, Long> lengthsByStream = new TreeMap<>();
 
   /**
-   * The processes that have recorded, except those that exited before a majority was last active.
+   * The processes that have recorded, except those that exited before a majority was last active,
+   * or that reported their final length.
    */
   private final Set<SimulatedProcess> writers = new HashSet<>();
 
@@ -265,6 +266,10 @@ final class SimulatedRecorders {
     writers.add(worker);
     lengthsByStream.put(worker.streamId, streamLength);
     batchCount++;
+  }
+
+  void removeWriter(SimulatedWorker worker) {
+    writers.remove(worker);
   }
 
   boolean verifyCopies(SimulatedProcess client, int excludedIndex, Map<Integer, Long> lengths) {

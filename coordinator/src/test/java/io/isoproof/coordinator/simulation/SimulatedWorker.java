@@ -18,6 +18,7 @@ import io.isoproof.workload.generator.KeyLayout;
 import io.isoproof.workload.generator.Rotation;
 import io.isoproof.workload.generator.TransactionGenerator;
 import io.isoproof.workload.shape.TransactionMix;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -62,6 +63,7 @@ final class SimulatedWorker extends SimulatedProcess {
   private TaskResult lastResult;
   private boolean hasReceivedRequest;
   private boolean stopping;
+  private boolean closed;
   private long batchCount;
   private long okCount;
   private long workloadOkCount;
@@ -115,6 +117,22 @@ final class SimulatedWorker extends SimulatedProcess {
   }
 
   @Override
+  boolean stopProcess(Duration timeout) {
+    if (isRunning() && timeout.isPositive()) {
+      reportClosure();
+    }
+    return super.stopProcess(timeout);
+  }
+
+  private void reportClosure() {
+    if (task == null) {
+      closed = true;
+      run.recorders.removeWriter(this);
+      printStatus();
+    }
+  }
+
+  @Override
   void receiveMessage(Object message) {
     WorkerRequest request = (WorkerRequest) message;
     if (request instanceof WorkerRequest.Stop) {
@@ -159,6 +177,7 @@ final class SimulatedWorker extends SimulatedProcess {
     }
     if ((run.recorders.areWorkerStreamsClosed() || run.closedStreamIds.contains(streamId))
         && run.recorders.hasMajority(this)) {
+      reportClosure();
       exitProcess(1);
       return;
     }
@@ -336,7 +355,7 @@ final class SimulatedWorker extends SimulatedProcess {
     nextStatusMillis = simulator.getNowMillis() + 1_000;
     WorkerStatus.Phase phase =
         switch (task) {
-          case null -> WorkerStatus.Phase.IDLE;
+          case null -> closed ? WorkerStatus.Phase.CLOSED : WorkerStatus.Phase.IDLE;
           case WorkerRequest.Start _ -> WorkerStatus.Phase.RUNNING;
           default -> WorkerStatus.Phase.SWEEPING;
         };

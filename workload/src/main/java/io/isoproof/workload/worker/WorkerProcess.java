@@ -45,6 +45,7 @@ public final class WorkerProcess implements AutoCloseable {
   private final int majoritySize;
   private @Nullable Long driverLoadMillis;
   private boolean hasReportedStatus;
+  private boolean closedWhileIdle;
 
   /** Starts the process's threads. It is idle until the first request. */
   public WorkerProcess(
@@ -101,6 +102,7 @@ public final class WorkerProcess implements AutoCloseable {
   public void close() {
     timer.close();
     context.log.close();
+    reportClosure();
     DatabaseHandles.closeDatabase(context.database);
   }
 
@@ -223,6 +225,14 @@ public final class WorkerProcess implements AutoCloseable {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
+  /** Without this status, the coordinator cannot prove that the recorders have all operations. */
+  private synchronized void reportClosure() {
+    if (tasks.getPhase() == WorkerStatus.Phase.IDLE) {
+      closedWhileIdle = true;
+      reportStatus();
+    }
+  }
+
   private synchronized void reportStatus() {
     WorkerMetrics metrics = context.metrics;
     // Read before the phase, so that a request in between does not look like an ignored one.
@@ -230,7 +240,7 @@ public final class WorkerProcess implements AutoCloseable {
     WorkerStatus status =
         new WorkerStatus(
             context.parameters.streamId(),
-            tasks.getPhase(),
+            closedWhileIdle ? WorkerStatus.Phase.CLOSED : tasks.getPhase(),
             tasks.getLastResult(),
             metrics.getCount(Outcome.OK),
             metrics.getCount(Outcome.FAIL),

@@ -128,6 +128,27 @@ class WorkerProcessTest {
   }
 
   @Test
+  void lastStatusOfAnIdleProcessIsClosedAndHasAllCompletions() throws Exception {
+    startWorkload(2, 200);
+    exitProcess();
+
+    process.close();
+
+    assertThat(lastStatus.phase()).isEqualTo(WorkerStatus.Phase.CLOSED);
+    assertThat(lastStatus.recordedCount()).isEqualTo(plugin.transactionCount.get());
+  }
+
+  @Test
+  void processThatClosesDuringATaskReportsNoClosure() throws Exception {
+    startWorkload(2, 200);
+    waitUntil(() -> lastStatus != null && lastStatus.phase() == WorkerStatus.Phase.RUNNING);
+
+    process.close();
+
+    assertThat(lastStatus.phase()).isEqualTo(WorkerStatus.Phase.RUNNING);
+  }
+
+  @Test
   void statusHasTheDriversLoadTimeOnceItIsLoaded() throws Exception {
     CompletableFuture<Boolean> release = hangOneCall("loadDriver");
     startWorkload(2, 1);
