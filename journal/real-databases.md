@@ -44,6 +44,11 @@ One of five runs of `examples/default-faults/postgresql.yaml` (seed 7104) had on
 
 A [public report](https://hackorum.dev/topics/139733) describes such write skews on 18.4, with the same kind of upsert. So the database is the likely cause. The run had no statement log, so the server's side is not confirmed.
 
+## Five Galera nodes
+
+- **Nodes that join at once can wedge.** In one of seven starts, the cluster never formed. n5 had asked for the write sets up to 2, three more nodes joined as number 3, and its snapshot was taken after that, so its cache lacked number 3. As the donor of n3 and n4 it then sent nothing. Both logged "node restart required", and kept running. Naming the first node in `wsrep_sst_donor` was rejected, because the setting would also govern every later transfer of that process. New nodes now join one at a time.
+- **Two crashes 1 s apart cost the primary component**, although three of five nodes kept running: the second came while the others installed the view without the first, and each survivor ended in a view of its own. Under further crashes, a starting node then exited with "failed to form singleton view", which is now a normal exit. That exit also deletes its `gvwstate.dat`, so the cluster needs a manual bootstrap, and the run is `unknown`.
+
 ## Patroni
 
 Each node of `examples/patroni` runs one member of etcd beside Patroni, so the example needs no process outside the run, and a partition cuts both. Patroni and etcd are Debian's 3.0.2 and 3.4.23.

@@ -139,6 +139,28 @@ class MariaDbTest {
 
   @Test
   @ExtendedTest
+  void newGaleraNodeWaitsUntilItsPredecessorHasJoined() throws Exception {
+    try (var cluster = new LoopbackCluster("mariadb", 3, directory)) {
+      cluster.startSelectedNodes(List.of(cluster.getNode(0), cluster.getNode(2)));
+      IsoproofProcess.waitUntil(
+          "n1 accepts connections",
+          () -> catchException(() -> cluster.getDatabase().isReady(cluster.getNode(0))) == null);
+      cluster.startSelectedNodes(List.of(cluster.getNode(1)));
+
+      cluster.awaitReadiness();
+
+      assertThat(directory.resolve("n1.log"))
+          .content()
+          .containsSubsequence(
+              "members(2)",
+              "(n2) requested state transfer",
+              "members(3)",
+              "(n3) requested state transfer");
+    }
+  }
+
+  @Test
+  @ExtendedTest
   void galeraNodeWithoutAQuorumIsNotReady() throws Exception {
     try (var cluster = startGalera()) {
       cluster.killNode(1);

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +34,9 @@ record MariaDbLauncher(Cluster cluster, Installation installation) implements No
       Pattern.compile("--(?:loose[_-])?wsrep[_-]allowlist=.*");
 
   private static final Pattern ZERO_GROUPS = Pattern.compile("(?:^|:)0(?::0)+(?::|$)");
+
+  /** For each earlier node. A node whose predecessor's machine is lost joins after this time. */
+  private static final int JOIN_WAIT_SECONDS = 20;
 
   static final int PORT_COUNT = 4;
   private static final int GROUP_PORT_OFFSET = 1;
@@ -74,10 +78,15 @@ record MariaDbLauncher(Cluster cluster, Installation installation) implements No
       }
     }
     command.addAll(userArguments);
+    Map<String, String> environment = StartScript.createEnvironment(cluster, installation);
+    // The first node is the donor of the second, which Galera itself makes wait for it.
+    if (firstStart && node.index() > 1) {
+      Node predecessor = cluster.nodes().get(node.index() - 1);
+      environment.put("PREDECESSOR_SOCKET", predecessor.host() + "/" + predecessor.port());
+      environment.put("JOIN_WAIT_SECONDS", Integer.toString(JOIN_WAIT_SECONDS * node.index()));
+    }
     return new NodeCommand.Foreground(
-        StartScript.createCommand(this, command),
-        StartScript.createEnvironment(cluster, installation),
-        "TERM");
+        StartScript.createCommand(this, command), environment, "TERM");
   }
 
   /**

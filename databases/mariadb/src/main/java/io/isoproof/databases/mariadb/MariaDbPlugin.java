@@ -26,13 +26,14 @@ public final class MariaDbPlugin implements DatabasePlugin {
   private static final String CONNECT_TO = "connect-to";
 
   /**
-   * Galera's messages for a node that found no primary component or lost its state transfer. Only
-   * the log distinguishes these exits: their codes are those of any error and any failed assertion.
-   * The last line, "Terminated.", follows every abort, so it proves nothing.
+   * Galera's messages for a node that found no primary component, gave up on forming a view while
+   * it started, or lost its state transfer. Only the log distinguishes these exits: their codes are
+   * those of any error and any failed assertion. The last line, "Terminated.", follows every abort,
+   * so it proves nothing.
    */
   private static final Pattern JOIN_FAILURE =
       Pattern.compile(
-          "WSREP: (wsrep::connect\\(\\S*\\) failed|SST failed|.*Will never receive state|.*Donor \\S+ is no longer in the group)");
+          "WSREP: (wsrep::connect\\(\\S*\\) failed|SST failed|.*Will never receive state|.*Donor \\S+ is no longer in the group|.*failed to form singleton view(?s:.*)Wsrep startup was interrupted)");
 
   @Override
   public String getName() {

@@ -48,6 +48,15 @@ SCRIPT
   fi
 fi
 
+# New nodes join one at a time. A node that misses another's join during its own state transfer
+# cannot be a donor, and a node that it serves stays outside the cluster (journal/real-databases.md).
+if [[ -v PREDECESSOR_SOCKET ]]; then
+  until ((SECONDS > JOIN_WAIT_SECONDS)) ||
+    timeout 2 bash -c ': <"/dev/tcp/$PREDECESSOR_SOCKET"' 2>/dev/null; do
+    sleep 0.2
+  done
+fi
+
 if [[ -f data/grastate.dat ]]; then
   if grep -qx 'safe_to_bootstrap: 1' data/grastate.dat; then
     set -- "$@" --wsrep-new-cluster # This node was the last member of the primary component.

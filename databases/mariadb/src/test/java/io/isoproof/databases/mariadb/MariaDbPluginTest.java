@@ -30,6 +30,8 @@ class MariaDbPluginTest {
           """
       true  | 1   | [ERROR] WSREP: wsrep::connect(gcomm://198.18.1.1:7117,198.18.1.2:7121) failed: 7
       true  | 134 | [ERROR] WSREP: gcs_group.cpp:gcs_group_handle_join_msg():1225: Will never receive state. Need to abort. [Note] WSREP: /usr/sbin/mariadbd: Terminated.
+      true  | 1   | [ERROR] WSREP: exception from gcomm, backend must be restarted: evs::proto(bdcd98c1-9e7b, GATHER) failed to form singleton view after exceeding max_install_timeouts 3, giving up (FATAL) [ERROR] WSREP: Wsrep startup was interrupted [ERROR] Aborting
+      false | 1   | [ERROR] WSREP: Wsrep startup was interrupted [ERROR] Aborting
       false | 134 | [ERROR] WSREP: Certification exception: Unsupported key prefix: 71 (Protocol error) [Note] WSREP: /usr/sbin/mariadbd: Terminated.
       false | 134 | [Note] WSREP: /usr/sbin/mariadbd: Terminated.
       false | 1   | [ERROR] InnoDB: Plugin initialization aborted. [ERROR] Aborting
