@@ -120,6 +120,11 @@ final class LinuxRunHost implements RunHost {
   }
 
   @Override
+  public void killInitializationDaemons() throws IOException {
+    processes.killInitializationDaemons();
+  }
+
+  @Override
   public ProcessControl openProcess(String name, Consumer<String> lineConsumer) throws IOException {
     return processes.openProcess(name, lineConsumer);
   }

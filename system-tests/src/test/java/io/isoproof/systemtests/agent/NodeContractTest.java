@@ -374,6 +374,22 @@ class NodeContractTest {
 
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void endOfTheRunKillsTheDaemonOfAPreparationCommand(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = openRun(environment, directory, 1, Map.of())) {
+      ScriptedNode node = new ScriptedNode(agent, "n1").setServiceCommand("SERVER &");
+      node.setCommand("wipe", DAEMON).startReadyNode();
+      ProcessEntry daemon = node.awaitProcess("daemon.pid");
+      agent.applyFault(1, new Fault.Crash(N1));
+      assertThat(daemon.isAlive()).isTrue();
+
+      agent.call(new AgentRequest.EndRun(false, false));
+      assertThat(daemon.isAlive()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void starvedMonitorNeitherLosesACodeNorFailsAStop(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = openRun(environment, directory, 1, Map.of("stop-seconds", "1"))) {
