@@ -67,7 +67,7 @@ final class WorkloadParser {
     if (section.findValue("shapes").isEmpty()) {
       return shapeKey.isPresent()
           ? List.of(parseFixedShape(section, FixedShape.CUSTOM_NAME, workerCount))
-          : List.of(FixedShape.createStandard(workerCount));
+          : Shape.listBuiltInShapes(workerCount);
     }
     if (shapeKey.isPresent()) {
       throw section.createError(

@@ -1,5 +1,6 @@
 package io.isoproof.run.config;
 
+import io.isoproof.workload.shape.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,8 +40,9 @@ class WorkloadParserTest {
     assertThat(parseOptions("{" + entry + "}")).isEqualTo(WorkloadOptions.of(CUSTOM_STANDARD));
   }
 
-  @Test
-  void listNamesBuiltInShapesAndDefinesOthers() {
+  @Test void defaultIsTheRotationOfFourShapes() { assertThat(parseOptions("{workers: 8, rate: 5, lookahead: 1, timeout: 1s}").shapes()).extracting(Shape::name).containsExactly("standard", "hot", "observer", "random"); }
+
+@Test void listNamesBuiltInShapesAndDefinesOthers() {
     assertThat(
             parseOptions(
                     "{shapes: [Hot, {name: random}, {name: Wide, min-operations: 9, group-size: 4, bucket-size: 8}]}")
