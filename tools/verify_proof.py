@@ -367,7 +367,9 @@ class Verifier:
 def verify_proof(text):
     """Returns the statement that the JSON document `text` proves."""
     document = json.loads(text, object_pairs_hook=build_dict)
-    require(type(document) is dict and document.keys() == PROOF.keys(), f"expected the fields {', '.join(PROOF)}")
+    require(type(document) is dict and document.keys() - {"shapes"} == PROOF.keys(), f"expected the fields {', '.join(PROOF)}")
+    shapes = document.get("shapes", [""])
+    require(matches_schema(shapes, [str]) and shapes, "field shapes is malformed")
     for name, schema in PROOF.items():
         require(matches_schema(document[name], schema), f"field {name} is malformed or unsupported")
     proof = json.loads(text, object_hook=lambda fields: SimpleNamespace(**fields))

@@ -7,6 +7,9 @@
   @if(!view.clusterIndexes().isEmpty())
     <p>In <strong>${ClusterNames.describeClusters(view.clusterIndexes())}</strong></p>
   @endif
+  @if(view.file().describeShapes().isPresent())
+    <p class="note">${view.file().describeShapes().get()}</p>
+  @endif
   <div class="argument">
     @if(explanation.type().isCycle())
       @template.cycleDiagram(diagram = new CycleDiagram(explanation))

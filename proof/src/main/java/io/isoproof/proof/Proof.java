@@ -1,5 +1,6 @@
 package io.isoproof.proof;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -9,13 +10,21 @@ import java.util.stream.Collectors;
  *
  * @param transactions exactly those that the claim and the witnesses reference. Those of a cycle
  *     come first, in cycle order
+ * @param shapes the names of the workload's shapes whose keys the transactions use, if they are known. No claim depends on them
  */
 public record Proof(
     AnomalyType type,
     Claim claim,
     List<ProofTransaction> transactions,
     List<CommitWitness> commitWitnesses,
-    List<ClockWitness> clockWitnesses) {
+    List<ClockWitness> clockWitnesses, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> shapes) {
+  public Proof(AnomalyType type, Claim claim, List<ProofTransaction> transactions, List<CommitWitness> commitWitnesses, List<ClockWitness> clockWitnesses) {
+    this(type, claim, transactions, commitWitnesses, clockWitnesses, List.of());
+  }
+
+  public Proof withShapes(List<String> names) { return new Proof(type, claim, transactions, commitWitnesses, clockWitnesses, names); }
+
+
   /**
    * Returns whether a commit witness is a read outside the final sweep. Where dirty reads are
    * permitted, such a read can return an append that is rolled back later.

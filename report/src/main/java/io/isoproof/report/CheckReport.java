@@ -2,7 +2,9 @@ package io.isoproof.report;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.history.HistorySource;
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
+import io.isoproof.run.outcome.ProofShapes;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.CheckOutcome;
@@ -135,14 +137,19 @@ public record CheckReport(
 
   @Override
   public List<ProofFile> listProofFiles() {
-    return ProofFile.assignPaths(ProofFile.DIRECTORY, result().proofs(), reservedPaths);
+    return ProofFile.assignPaths(ProofFile.DIRECTORY, addShapes(result().proofs()), reservedPaths);
   }
 
   /** Returns the proofs of the anomalies that only other models forbid. */
   public List<ProofFile> listPermittedProofFiles() {
     return ProofFile.assignPaths(
-        ProofFile.PERMITTED_DIRECTORY, result().permittedProofs(), reservedPaths);
-  }
+        ProofFile.PERMITTED_DIRECTORY, addShapes(result().permittedProofs()), reservedPaths); }
+
+ private Map<AnomalyType, List<Proof>> addShapes(Map<AnomalyType, List<Proof>> proofsByType) {
+   Map<AnomalyType, List<Proof>> result = new LinkedHashMap<>(proofsByType);
+   runLog.findRunStart().ifPresent(start -> result.replaceAll((_, proofs) -> proofs.stream().map(proof -> ProofShapes.addShapes(proof, start.configuration())).toList()));
+   return result;
+ }
 
   public List<ProofFile> listAllProofFiles() {
     return Stream.concat(listProofFiles().stream(), listPermittedProofFiles().stream()).toList();

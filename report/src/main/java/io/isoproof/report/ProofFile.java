@@ -1,5 +1,6 @@
 package io.isoproof.report;
 
+import java.util.Optional;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -39,7 +40,10 @@ public record ProofFile(String path, Proof proof) {
     return files;
   }
 
-  /** Returns the shell command that verifies this proof. A claim of absence needs the history. */
+  /** Returns which of the workload's shapes found the anomaly, if that is known. */
+public Optional<String> describeShapes() { return Optional.of(proof.shapes()).filter(names -> !names.isEmpty()).map(names -> "Workload shape: " + String.join(", ", names)); }
+
+/** Returns the shell command that verifies this proof. A claim of absence needs the history. */
   public String formatVerifyCommand(Path outputDirectory, String historyPath) {
     String command =
         "isoproof verify " + Formats.quoteShellArgument(outputDirectory.resolve(path).toString());

@@ -108,10 +108,10 @@ public interface Report {
             .values());
   }
 
-  /** Returns the explanation of the proof in plain text, after a line with its cluster. */
+  /** Returns the explanation of the proof in plain text, after its cluster and its shapes. */
   default String explainProof(ProofFile file) {
     List<String> clusters = listClusterNames(file);
     return (clusters.isEmpty() ? "" : "In " + ClusterNames.describeNames(clusters) + ":\n")
-        + ProofExplainer.explainProof(file.proof()).toPlainText();
+        + file.describeShapes().map(shapes -> shapes + "\n").orElse("") + ProofExplainer.explainProof(file.proof()).toPlainText();
   }
 }

@@ -110,7 +110,10 @@ public final class ProofJson {
       throw new InvalidProofException(
           "the digest does not match: the proof changed after it was written");
     }
-    Proof proof = MAPPER.treeToValue(document.remove(List.of("format", "version")), Proof.class);
+    document.remove(List.of("format", "version"));
+ ObjectNode defaults = MAPPER.createObjectNode();
+ defaults.putArray("shapes");
+ Proof proof = MAPPER.treeToValue(defaults.setAll(document), Proof.class);
     requireSameContent(document, proof);
     return proof;
   }

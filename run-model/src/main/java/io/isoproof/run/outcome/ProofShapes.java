@@ -1,0 +1,20 @@
+package io.isoproof.run.outcome;
+
+import io.isoproof.proof.Proof;
+import io.isoproof.run.config.TestConfiguration;
+
+/** Finds the workload's shapes of an anomaly by the keys of its transactions. */
+public final class ProofShapes {
+  private ProofShapes() {}
+
+  /** Returns {@code proof} with the names of its shapes. The keys of older histories have none. */
+  public static Proof addShapes(Proof proof, TestConfiguration configuration) {
+    return proof.withShapes(
+        proof.transactions().stream()
+            .flatMap(transaction -> transaction.operations().stream().limit(1))
+            .map(operation -> Long.parseLong(operation.key()))
+            .flatMap(key -> configuration.workload().options().findShapeName(key).stream())
+            .distinct()
+            .toList());
+  }
+}
