@@ -10,20 +10,28 @@ import java.util.stream.Collectors;
  *
  * @param transactions exactly those that the claim and the witnesses reference. Those of a cycle
  *     come first, in cycle order
- * @param shapes the names of the workload's shapes whose keys the transactions use, if they are known. No claim depends on them
+ * @param shapes the names of the workload's shapes whose keys the transactions use, if they are
+ *     known. No claim depends on them
  */
 public record Proof(
     AnomalyType type,
     Claim claim,
     List<ProofTransaction> transactions,
     List<CommitWitness> commitWitnesses,
-    List<ClockWitness> clockWitnesses, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> shapes) {
-  public Proof(AnomalyType type, Claim claim, List<ProofTransaction> transactions, List<CommitWitness> commitWitnesses, List<ClockWitness> clockWitnesses) {
+    List<ClockWitness> clockWitnesses,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> shapes) {
+  public Proof(
+      AnomalyType type,
+      Claim claim,
+      List<ProofTransaction> transactions,
+      List<CommitWitness> commitWitnesses,
+      List<ClockWitness> clockWitnesses) {
     this(type, claim, transactions, commitWitnesses, clockWitnesses, List.of());
   }
 
-  public Proof withShapes(List<String> names) { return new Proof(type, claim, transactions, commitWitnesses, clockWitnesses, names); }
-
+  public Proof withShapes(List<String> names) {
+    return new Proof(type, claim, transactions, commitWitnesses, clockWitnesses, names);
+  }
 
   /**
    * Returns whether a commit witness is a read outside the final sweep. Where dirty reads are

@@ -4,11 +4,11 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
-import io.isoproof.run.outcome.ProofShapes;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.ProofClusters;
+import io.isoproof.run.outcome.ProofShapes;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ClusterNames;
 import java.util.LinkedHashMap;
@@ -143,13 +143,22 @@ public record CheckReport(
   /** Returns the proofs of the anomalies that only other models forbid. */
   public List<ProofFile> listPermittedProofFiles() {
     return ProofFile.assignPaths(
-        ProofFile.PERMITTED_DIRECTORY, addShapes(result().permittedProofs()), reservedPaths); }
+        ProofFile.PERMITTED_DIRECTORY, addShapes(result().permittedProofs()), reservedPaths);
+  }
 
- private Map<AnomalyType, List<Proof>> addShapes(Map<AnomalyType, List<Proof>> proofsByType) {
-   Map<AnomalyType, List<Proof>> result = new LinkedHashMap<>(proofsByType);
-   runLog.findRunStart().ifPresent(start -> result.replaceAll((_, proofs) -> proofs.stream().map(proof -> ProofShapes.addShapes(proof, start.configuration())).toList()));
-   return result;
- }
+  private Map<AnomalyType, List<Proof>> addShapes(Map<AnomalyType, List<Proof>> proofsByType) {
+    Map<AnomalyType, List<Proof>> result = new LinkedHashMap<>(proofsByType);
+    runLog
+        .findRunStart()
+        .ifPresent(
+            start ->
+                result.replaceAll(
+                    (_, proofs) ->
+                        proofs.stream()
+                            .map(proof -> ProofShapes.addShapes(proof, start.configuration()))
+                            .toList()));
+    return result;
+  }
 
   public List<ProofFile> listAllProofFiles() {
     return Stream.concat(listProofFiles().stream(), listPermittedProofFiles().stream()).toList();

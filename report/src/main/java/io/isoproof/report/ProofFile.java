@@ -1,6 +1,5 @@
 package io.isoproof.report;
 
-import java.util.Optional;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -41,9 +41,13 @@ public record ProofFile(String path, Proof proof) {
   }
 
   /** Returns which of the workload's shapes found the anomaly, if that is known. */
-public Optional<String> describeShapes() { return Optional.of(proof.shapes()).filter(names -> !names.isEmpty()).map(names -> "Workload shape: " + String.join(", ", names)); }
+  public Optional<String> describeShapes() {
+    return Optional.of(proof.shapes())
+        .filter(names -> !names.isEmpty())
+        .map(names -> "Workload shape: " + String.join(", ", names));
+  }
 
-/** Returns the shell command that verifies this proof. A claim of absence needs the history. */
+  /** Returns the shell command that verifies this proof. A claim of absence needs the history. */
   public String formatVerifyCommand(Path outputDirectory, String historyPath) {
     String command =
         "isoproof verify " + Formats.quoteShellArgument(outputDirectory.resolve(path).toString());

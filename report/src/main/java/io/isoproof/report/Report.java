@@ -112,6 +112,7 @@ public interface Report {
   default String explainProof(ProofFile file) {
     List<String> clusters = listClusterNames(file);
     return (clusters.isEmpty() ? "" : "In " + ClusterNames.describeNames(clusters) + ":\n")
-        + file.describeShapes().map(shapes -> shapes + "\n").orElse("") + ProofExplainer.explainProof(file.proof()).toPlainText();
+        + file.describeShapes().map(shapes -> shapes + "\n").orElse("")
+        + ProofExplainer.explainProof(file.proof()).toPlainText();
   }
 }

@@ -135,7 +135,10 @@ class ReferenceBugTest {
       assertThat(runVerify(proofs.toList())).isZero();
     }
     Path proof = runDirectory.resolve("proofs/" + expectedAnomaly + "-1.json");
-assertThat(MAPPER.readTree(proof.toFile()).path("shapes")).extracting(JsonNode::asText).isNotEmpty().isSubsetOf("custom", "standard", "hot", "observer", "random");
+    assertThat(MAPPER.readTree(proof.toFile()).path("shapes"))
+        .extracting(JsonNode::asText)
+        .isNotEmpty()
+        .isSubsetOf("custom", "standard", "hot", "observer", "random");
     assertAlterationRejected(
         proof,
         document ->

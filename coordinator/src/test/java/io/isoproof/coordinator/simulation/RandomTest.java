@@ -35,7 +35,7 @@ record RandomTest(
   private static final List<Shape> ROTATING_SHAPES =
       List.of(
           SimulatedRun.SHAPE,
-          new FixedShape("buckets", 1, 2, 0.7, 4, KeyDistribution.UNIFORM, 0, 4, 4, 2));
+          new FixedShape("buckets", 1, 2, 0.7, 4, KeyDistribution.UNIFORM, 0, 4, 4, 2, 1));
 
   SimulatedRun startRun(long seed) {
     int durationSeconds = simulator.drawInteger(16, 24) + (variation.isLong() ? 180 : 0);

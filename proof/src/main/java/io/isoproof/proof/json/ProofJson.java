@@ -111,9 +111,9 @@ public final class ProofJson {
           "the digest does not match: the proof changed after it was written");
     }
     document.remove(List.of("format", "version"));
- ObjectNode defaults = MAPPER.createObjectNode();
- defaults.putArray("shapes");
- Proof proof = MAPPER.treeToValue(defaults.setAll(document), Proof.class);
+    ObjectNode defaults = MAPPER.createObjectNode();
+    defaults.putArray("shapes");
+    Proof proof = MAPPER.treeToValue(defaults.setAll(document), Proof.class);
     requireSameContent(document, proof);
     return proof;
   }

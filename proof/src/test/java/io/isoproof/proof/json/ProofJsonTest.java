@@ -55,9 +55,14 @@ class ProofJsonTest {
     assertRoundTrip(new Proof(PROOF.type(), PROOF.claim(), List.of(), List.of(), witnesses));
   }
 
-  @Test void preservesTheShapesAndOmitsThemIfUnknown() throws IOException { assertRoundTrip(PROOF.withShapes(List.of("hot", "random"))); assertThat(DOCUMENT.has("shapes")).isFalse(); }
+  @Test
+  void preservesTheShapesAndOmitsThemIfUnknown() throws IOException {
+    assertRoundTrip(PROOF.withShapes(List.of("hot", "random")));
+    assertThat(DOCUMENT.has("shapes")).isFalse();
+  }
 
-@Test void acceptsTheExampleInTheSpecification() throws IOException {
+  @Test
+  void acceptsTheExampleInTheSpecification() throws IOException {
     String page =
         Files.readString(Path.of(System.getProperty("isoproof.home"), "docs", "proof-format.md"));
 

@@ -30,7 +30,7 @@ final class WorkloadParser {
       surroundShapeKeys(
           List.of("workers", "processes", "rate", "shapes"), List.of("lookahead", "timeout"));
   static final List<String> SHAPE_KEYS =
-      surroundShapeKeys(List.of("name"), List.of("group-size", "bucket-size"));
+      surroundShapeKeys(List.of("name"), List.of("group-size", "bucket-size", "weight"));
 
   private static final int MAX_WORKER_COUNT = 400_000;
   private static final int DEFAULT_WORKER_COUNT = 32;
@@ -129,7 +129,7 @@ final class WorkloadParser {
     return shape;
   }
 
-  /** An absent key has the standard shape's value. */
+  /** An absent key but the weight has the standard shape's value. */
   private static FixedShape parseFixedShape(YamlMapping mapping, String name, int workerCount) {
     int groupSize = mapping.getInteger("group-size", 1, MAX_WORKER_COUNT, KeyOptions.WHOLE_CLUSTER);
     FixedShape standard =
@@ -171,7 +171,8 @@ final class WorkloadParser {
             mapping.getInteger(
                 "appends-per-key", 1, FixedShape.MAX_APPENDS_PER_KEY, standard.appendsPerKey()),
             groupSize,
-            bucketSize);
+            bucketSize,
+            mapping.getInteger("weight", 1, FixedShape.MAX_WEIGHT, 1));
     int groupCount = shape.listKeySpaces().getFirst().countGroups(workerCount);
     if (groupCount > 1 && (long) groupCount * liveKeyCount > FixedShape.MAX_LIVE_KEY_COUNT) {
       throw mapping.createError(

@@ -1,6 +1,5 @@
 package io.isoproof.run.config;
 
-import io.isoproof.workload.shape.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.transport.Json;
 import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.shape.Shape;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -146,7 +146,12 @@ class TestFileParserTest {
     parser.addOverride("--workers", "workload.workers", "8");
     assertThat(parseText("workload: {workers: 400, rate: 7}").configuration().workload())
         .isEqualTo(
-            new TestConfiguration.WorkloadSection(8, 1, 7, new WorkloadOptions(Shape.listBuiltInShapes(8), WorkloadOptions.ADAPTIVE_LOOKAHEAD, 2_000)));
+            new TestConfiguration.WorkloadSection(
+                8,
+                1,
+                7,
+                new WorkloadOptions(
+                    Shape.listBuiltInShapes(8), WorkloadOptions.ADAPTIVE_LOOKAHEAD, 2_000)));
     parser.addOverride("--set", "databse.nodes", "5");
     assertThatThrownBy(() -> parseText(""))
         .hasMessage("--set: unknown key 'databse'. Did you mean 'database'?");

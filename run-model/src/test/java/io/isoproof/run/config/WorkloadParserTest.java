@@ -1,6 +1,5 @@
 package io.isoproof.run.config;
 
-import io.isoproof.workload.shape.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.isoproof.workload.WorkloadOptions;
 import io.isoproof.workload.shape.FixedShape;
 import io.isoproof.workload.shape.KeyDistribution;
 import io.isoproof.workload.shape.RandomShape;
+import io.isoproof.workload.shape.Shape;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,17 +40,23 @@ class WorkloadParserTest {
     assertThat(parseOptions("{" + entry + "}")).isEqualTo(WorkloadOptions.of(CUSTOM_STANDARD));
   }
 
-  @Test void defaultIsTheRotationOfFourShapes() { assertThat(parseOptions("{workers: 8, rate: 5, lookahead: 1, timeout: 1s}").shapes()).extracting(Shape::name).containsExactly("standard", "hot", "observer", "random"); }
+  @Test
+  void defaultIsTheRotationOfFourShapes() {
+    assertThat(parseOptions("{workers: 8, rate: 5, lookahead: 1, timeout: 1s}").shapes())
+        .extracting(Shape::name)
+        .containsExactly("standard", "hot", "observer", "random");
+  }
 
-@Test void listNamesBuiltInShapesAndDefinesOthers() {
+  @Test
+  void listNamesBuiltInShapesAndDefinesOthers() {
     assertThat(
             parseOptions(
-                    "{shapes: [Hot, {name: random}, {name: Wide, min-operations: 9, group-size: 4, bucket-size: 8}]}")
+                    "{shapes: [Hot, {name: random}, {name: Wide, min-operations: 9, group-size: 4, bucket-size: 8, weight: 3}]}")
                 .shapes())
         .containsExactly(
             FixedShape.HOT,
             new RandomShape(),
-            new FixedShape("wide", 9, 9, 0.5, 96, KeyDistribution.ZIPF, 0.8, 32, 4, 8));
+            new FixedShape("wide", 9, 9, 0.5, 96, KeyDistribution.ZIPF, 0.8, 32, 4, 8, 3));
     assertThat(parseOptions("{workers: 8, shapes: standard}"))
         .isEqualTo(WorkloadOptions.createStandard(8));
   }

@@ -50,7 +50,9 @@ class StandaloneVerifierTest {
           "latencyMicros",
           "node",
           "error",
-          "databaseTransactionId", "shapes", "digest");
+          "databaseTransactionId",
+          "shapes",
+          "digest");
   private static final List<Set<String>> INTERCHANGEABLE_WORDS =
       List.of(
           Set.of("ok", "fail", "indeterminate"), Set.of("wr", "rw"), Set.of("process", "realtime"));

@@ -12,8 +12,8 @@ import java.util.SplittableRandom;
  * Divides the time since the workload began into the turns of its shapes. The turns depend only on
  * the seed, so all processes of a run agree on them, and so does a replay. Thread-safe.
  *
- * <p>Each round has one turn of every shape. The order and the lengths are random, so no periodic
- * fault coincides with one shape (journal/workload-shapes.md).
+ * <p>Each round has {@link Shape#weight} turns of every shape. The order and the lengths are
+ * random, so no periodic fault coincides with one shape (journal/workload-shapes.md).
  */
 public final class Rotation {
   private static final long MIN_TURN_MILLIS = 1_000;
@@ -53,7 +53,9 @@ public final class Rotation {
 
   private Turn drawTurn(long startMillis) {
     if (remainingShapes.isEmpty()) {
-      remainingShapes.addAll(options.shapes());
+      options
+          .shapes()
+          .forEach(each -> remainingShapes.addAll(Collections.nCopies(each.weight(), each)));
       Collections.shuffle(remainingShapes, random);
     }
     Shape shape = remainingShapes.removeLast();

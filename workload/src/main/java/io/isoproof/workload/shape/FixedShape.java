@@ -21,7 +21,8 @@ public record FixedShape(
     double keySkew,
     int appendsPerKey,
     int groupSize,
-    int bucketSize)
+    int bucketSize,
+    int weight)
     implements Shape {
   public static final String STANDARD_NAME = "standard";
 
@@ -32,15 +33,16 @@ public record FixedShape(
   public static final int MAX_LIVE_KEY_COUNT = 10_000_000;
   public static final int MAX_APPENDS_PER_KEY = 10_000;
   public static final int MAX_BUCKET_SIZE = 100;
+  public static final int MAX_WEIGHT = 10;
 
   /** Concurrent transactions share several keys, as write skew and lost updates require. */
   public static final FixedShape HOT =
-      new FixedShape("hot", 1, 4, 0.5, 4, KeyDistribution.UNIFORM, 0, 16, DEFAULT_GROUP_SIZE, 1);
+      new FixedShape("hot", 1, 4, 0.5, 4, KeyDistribution.UNIFORM, 0, 16, DEFAULT_GROUP_SIZE, 1, 1);
 
-  /** Appends never conflict, and each read orders many of them, as a long fork requires. */
+  /** Each read observes many independent appends, as a long fork requires. */
   public static final FixedShape OBSERVER =
       new FixedShape(
-          "observer", 1, 1, 0.5, 16, KeyDistribution.UNIFORM, 0, 16, DEFAULT_GROUP_SIZE, 16);
+          "observer", 1, 1, 0.5, 16, KeyDistribution.UNIFORM, 0, 16, DEFAULT_GROUP_SIZE, 16, 1);
 
   public FixedShape {
     requireRange("minOperationCount", minOperationCount, 1, MAX_OPERATION_COUNT);
@@ -51,6 +53,7 @@ public record FixedShape(
     requireRange("appendsPerKey", appendsPerKey, 1, MAX_APPENDS_PER_KEY);
     requireRange("groupSize", groupSize, 0, Integer.MAX_VALUE);
     requireRange("bucketSize", bucketSize, 1, MAX_BUCKET_SIZE);
+    requireRange("weight", weight, 1, MAX_WEIGHT);
     if (liveKeyCount % bucketSize != 0) {
       throw new IllegalArgumentException(
           "liveKeyCount " + liveKeyCount + " is not a multiple of bucketSize " + bucketSize);
@@ -76,10 +79,14 @@ public record FixedShape(
         keySkew,
         appendsPerKey,
         KeyOptions.WHOLE_CLUSTER,
+        1,
         1);
   }
 
-  /** Returns the standard shape for a cluster with {@code workerCount} workers. */
+  /**
+   * Returns the standard shape for a cluster with {@code workerCount} workers. It has two turns in
+   * a round, because it commits the most transactions with several appends, which failovers need.
+   */
   public static FixedShape createStandard(int workerCount) {
     return new FixedShape(
         STANDARD_NAME,
@@ -91,7 +98,8 @@ public record FixedShape(
         0.8,
         32,
         KeyOptions.WHOLE_CLUSTER,
-        1);
+        1,
+        2);
   }
 
   @Override

@@ -14,7 +14,7 @@ public record RandomShape() implements Shape {
   /** Reads and appends occur in a ratio from 1:10 to 10:1. */
   private static final double MAX_READ_ODDS = 10;
 
-  private static final int MIN_LIVE_KEY_COUNT = 4;
+  private static final int MIN_KEYS_PER_OPERATION = 4;
   private static final int MAX_LIVE_KEY_COUNT = 256;
   private static final int TYPICAL_APPENDS_PER_KEY = 32;
   private static final int MAX_APPENDS_PER_KEY = 256;
@@ -23,6 +23,11 @@ public record RandomShape() implements Shape {
   @Override
   public String name() {
     return "random";
+  }
+
+  @Override
+  public int weight() {
+    return 1;
   }
 
   @Override
@@ -45,11 +50,10 @@ public record RandomShape() implements Shape {
     int operationCount = (int) drawLogUniform(random, 1, MAX_OPERATION_COUNT + 1);
     double readOdds = drawLogUniform(random, 1 / MAX_READ_ODDS, MAX_READ_ODDS);
     double readFraction = readOdds / (1 + readOdds);
-    // With fewer keys than operations, almost no transaction could commit.
+    // With fewer keys, few of the large transactions could commit.
     int liveKeyCount =
         (int)
-            drawLogUniform(
-                random, Math.max(MIN_LIVE_KEY_COUNT, operationCount), MAX_LIVE_KEY_COUNT + 1);
+            drawLogUniform(random, MIN_KEYS_PER_OPERATION * operationCount, MAX_LIVE_KEY_COUNT + 1);
     double appendsPerTransaction = (1 + operationCount) / 2.0 * (1 - readFraction);
     long keySpaceCount =
         INVOCATIONS_PER_KEY.stream()

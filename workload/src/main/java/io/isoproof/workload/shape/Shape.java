@@ -23,6 +23,9 @@ public sealed interface Shape permits FixedShape, RandomShape {
 
   String name();
 
+  /** Returns the number of the shape's turns in each round of a rotation. */
+  int weight();
+
   /** Returns the shape's key spaces, which stay the same throughout a run. */
   List<KeyOptions> listKeySpaces();
 

@@ -45,7 +45,8 @@ class KeyCoverageTest {
                     distribution.getDefaultSkew(),
                     appendsPerKey,
                     groupSize,
-                    bucketSize))
+                    bucketSize,
+                    1))
         .map(shape -> new WorkloadOptions(List.of(shape, new RandomShape()), 2, 1_000))
         .map(options -> new KeyLayout(options, WORKER_COUNT, 1, 2));
   }

@@ -37,16 +37,20 @@ class RotationTest {
   void everyRoundHasEachShapeForAFewSeconds() {
     List<Turn> turns = listTurns(1, 400);
 
-    assertThat(turns.stream().map(Turn::shape).gather(Gatherers.windowFixed(4)))
-        .allSatisfy(round -> assertThat(round).hasSameElementsAs(OPTIONS.shapes()));
+    assertThat(turns.stream().map(turn -> turn.shape().name()).gather(Gatherers.windowFixed(5)))
+        .allSatisfy(
+            round ->
+                assertThat(round)
+                    .containsExactlyInAnyOrder(
+                        "standard", "standard", "hot", "observer", "random"));
     assertThat(turns.stream().map(Turn::endMillis).gather(Gatherers.windowSliding(2)))
         .allSatisfy(ends -> assertThat(ends.getLast() - ends.getFirst()).isBetween(1_000L, 3_000L));
   }
 
-  /** 8 s is the mean length of a round. */
+  /** 10 s is the mean length of a round. */
   @ParameterizedTest
-  @ValueSource(longs = {2_000, 4_000, 8_000, 20_000})
-  void periodicFaultsHitEveryShapeEqually(long intervalMillis) {
+  @ValueSource(longs = {2_000, 5_000, 10_000, 20_000})
+  void periodicFaultsHitEveryShapeByItsWeight(long intervalMillis) {
     Rotation rotation = new Rotation(OPTIONS, 1);
 
     Map<Shape, Long> countsByShape =
@@ -54,7 +58,9 @@ class RotationTest {
             .mapToObj(index -> rotation.findTurn(index * intervalMillis).shape())
             .collect(groupingBy(shape -> shape, counting()));
 
-    assertThat(countsByShape.values()).hasSize(4).allMatch(count -> Math.abs(count - 500) < 75);
+    assertThat(countsByShape)
+        .hasSize(4)
+        .allSatisfy((shape, count) -> assertThat(count / shape.weight()).isBetween(340L, 460L));
   }
 
   @Test
