@@ -8,8 +8,8 @@
 
 **Fix.** An unreadable node is exempt only once it is ready, as workload.md says. And `node-exits` is not checked for a crashed, restarted or paused node whose fault heals in or after the final stop, unless it was found ready or the sweep has judged it.
 
-**Test.** `HealInFinalStopScenarioTest.hungUnreadableNodeIsNotChecked` and `hungNodeDoesNotPassWithoutASweep` gave exit code 0 without the fix.
+**Test.** `HealInFinalStopScenarioTest.hungUnreadableNodeIsNotChecked` and `hungNodeDoesNotPassWhicheverChecksAreOff` gave exit code 0 without the fix.
 
 **Cost.** A correct unreadable node that is not found ready in the sweep, and whose stuck fault heals only in the final stop, gives exit code 2, as a readable one does. So does any such node in a run without a sweep, also when a stored run is checked again. If the fault heals earlier, the cluster repeats its sweep.
 
-**What remains.** By the code, such a node passes if the test turns off `node-exits` and either `durability` or `convergence`.
+**A second fix.** Such a node still passed if the test turned off `node-exits` and either `durability` or `convergence`. `UnconfirmedRecovery` now rules out a pass, whichever checks are enabled.

@@ -11,3 +11,5 @@
 **Cost.** Reports have one more field. On a slow link, a commit within about a round trip of either end of the incarnation does not count.
 
 **Test.** `RestartExitScenarioTest.slowReportsDoNotAttributeAnEarlierCommitToAFailedStart`, with the control `exitAfterACommitFailsDespiteSlowReports`.
+
+**Superseded.** [Every unrequested exit now fails](exit-before-readiness-mark-passes.md), and `NodeExitScenarioTest` replaces that test.

@@ -12,4 +12,4 @@
 
 **No fix without a timestamp.** A start command that trims `started, PANIC` to `PANIC` leaves the same file, by the same system calls, as a server that truncates its log and panics before it has started. Skipping the line would pass a broken database, which is worse.
 
-**Test.** `LogFollowerTest.trimmedLogMatchesOnlyALineWithANewTimestamp`, `appendedRepetitionOfTheEarlierContentMatches`, `earlierLineThatIsAppendedToATrimmedLogMatches` and `repeatedLineWithATimestampInItsMessageMatches`. `earlierLineOfATrimmedLogDoesNotMatch` has no timestamp, and is expected to fail.
+**Test.** `LogFollowerTest.trimmedLogMatchesOnlyALineWithANewTimestamp`, `appendedRepetitionOfTheEarlierContentMatches`, `earlierLineThatIsAppendedToATrimmedLogMatches` and `repeatedLineWithATimestampInItsMessageMatches`. `earlierLineOfATrimmedLogMatchesIfItHasNoTimestamp` shows the limit.
