@@ -177,6 +177,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                   && !new ExpectedFindings(truth).lacksAppend(node);
           case FAILED ->
               database.hasUnreadableKey(node.index())
+                  || new ExpectedFindings(truth).missesRecoveryAfterExit(node)
                   || (database.hasDefectOccurred()
                       && (node.isDefective()
                           || database.defect == DatabaseDefect.HIDES_LAST_APPENDS
