@@ -12,4 +12,6 @@
 
 **Cost.** Such a run waits `timeouts.reread` once more.
 
-**What remains.** A worker does not report to which keys its failed attempts went, so the bound has all of them. If the confirming task repeated an attempt on any key, the sweep can still miss this loss. The checker's proof does not depend on the sweep's result.
+**Repeated attempts.** At first the bound had every attempt of the task, on any key, and a second confirmation counted the unanswered attempts of the first. `lostAppendIsConfirmedIfTheConfirmingTaskRepeatsAnAttempt` logged no lost key in 4 of 4 cases, and two of them reread for 60 s. The worker now reports for each key the appends that may have committed, and a confirmation omits the earlier ones.
+
+**What remains.** An attempt on the same key that gets no answer and never commits still raises the bound. The checker's proof does not depend on the sweep's result.

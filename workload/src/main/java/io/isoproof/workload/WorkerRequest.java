@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.isoproof.history.digest.ExpectedDigests;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,8 +66,15 @@ public sealed interface WorkerRequest {
    * For each of {@code keys}, commits a transaction that appends to it and then reads it. Without
    * keys, commits an ordinary append to a live key. Each is tried on node after node until it
    * commits.
+   *
+   * @param excludedValues the appends of earlier tasks that the reported lengths omit
    */
-  record AppendAndRead(long taskId, List<Long> keys) implements WorkerRequest {}
+  record AppendAndRead(long taskId, List<Long> keys, Set<Long> excludedValues)
+      implements WorkerRequest {
+    public AppendAndRead(long taskId, List<Long> keys) {
+      this(taskId, keys, Set.of());
+    }
+  }
 
   /** Abandons all tasks, waits until every completion is recorded, and exits. */
   record Exit() implements WorkerRequest {}

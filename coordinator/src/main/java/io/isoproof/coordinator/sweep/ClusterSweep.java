@@ -683,20 +683,18 @@ public final class ClusterSweep {
             .mapToObj(index -> missingKeys.get(index * missingKeys.size() / count))
             .toList();
     tasks.addTask(
-        taskId -> new WorkerRequest.AppendAndRead(taskId, keys),
+        taskId -> new WorkerRequest.AppendAndRead(taskId, keys, listing.getConfirmingValues()),
         Set.of(),
         (result, origin) -> {
-          listing.addConfirmingValues(result.appendedValues());
-          int maxAttemptCount = 1 + result.appendedValues().size() - count;
           int lostCount = 0;
           for (int index = 0; index < count; index++) {
             long key = keys.get(index);
-            int length = result.listLengths().get(index) - listing.countConfirmations(key);
-            if (lists.recordConfirmation(key, length)) {
+            if (lists.recordConfirmation(key, result.listLengths().get(index))) {
               lostKey = key;
               lostCount++;
             }
-            listing.addConfirmedKey(key, lists.getExpectedLength(key), maxAttemptCount);
+            listing.addConfirmedKey(
+                key, lists.getExpectedLength(key), result.appendedValues().get(index));
           }
           settledMillis = context.getClockMillis() + timeouts.settle().toMillis();
           settledMissingCount = 0;

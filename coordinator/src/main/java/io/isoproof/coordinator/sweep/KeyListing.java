@@ -24,10 +24,9 @@ final class KeyListing {
    * The sweep's confirming appends to one key.
    *
    * @param expectedLength the length of the key's list before the first of them
-   * @param committedCount how many were acknowledged
    * @param maxCount an upper bound of their number, which includes the attempts without a reply
    */
-  private record Confirmations(int expectedLength, int committedCount, int maxCount) {}
+  private record Confirmations(int expectedLength, int maxCount) {}
 
   private final SweepPlan plan;
   private final int clusterIndex;
@@ -88,28 +87,16 @@ final class KeyListing {
   }
 
   /**
-   * Makes later pages expect {@code expectedLength} elements of {@code key}, and none of the up to
-   * {@code attemptCount} appends of its confirmation.
+   * Makes later pages expect {@code expectedLength} elements of {@code key}, and none of the {@code
+   * values} that its confirmation may have appended.
    */
-  void addConfirmedKey(long key, int expectedLength, int attemptCount) {
+  void addConfirmedKey(long key, int expectedLength, Set<Long> values) {
+    confirmingValues.addAll(values);
     confirmationsByKey.merge(
         key,
-        new Confirmations(expectedLength, 1, attemptCount),
+        new Confirmations(expectedLength, values.size()),
         (earlier, _) ->
-            new Confirmations(
-                earlier.expectedLength(),
-                earlier.committedCount() + 1,
-                earlier.maxCount() + attemptCount));
-  }
-
-  /** Counts the acknowledged confirming appends to {@code key}. */
-  int countConfirmations(long key) {
-    Confirmations confirmations = confirmationsByKey.get(key);
-    return confirmations == null ? 0 : confirmations.committedCount();
-  }
-
-  void addConfirmingValues(Set<Long> values) {
-    confirmingValues.addAll(values);
+            new Confirmations(earlier.expectedLength(), earlier.maxCount() + values.size()));
   }
 
   /** Returns the appends that the expected lengths of each page exclude. */

@@ -80,10 +80,9 @@ class RevealedAppendScenarioTest extends SweepScenario {
         .isEqualTo(SimulatedRun.getKey(0));
   }
 
-  /** The sweep bounds its own appends by its attempts, but the proof compares the elements. */
   @ParameterizedTest
   @CsvSource({"0, 1", "0, 3", "1, 0", "3, 0"})
-  void lostAppendIsProvenIfTheConfirmingTaskRepeatsAnAttempt(
+  void lostAppendIsConfirmedIfTheConfirmingTaskRepeatsAnAttempt(
       int abortedCount, int unansweredCount) {
     startRun(DatabaseDefect.NONE);
     run.database.publishDelayMillis = 7_000;
@@ -104,8 +103,9 @@ class RevealedAppendScenarioTest extends SweepScenario {
           recordOperations(Outcome.OK, List.of(generateAppendTo(0)));
         });
 
-    awaitOutcome(Kind.INVALID);
-    assertThat(run.findOutcome().orElseThrow().summary()).contains("lost-write");
+    assertThat(awaitOutcome(Kind.INVALID).lostKey())
+        .as(simulator::formatTrace)
+        .isEqualTo(SimulatedRun.getKey(0));
     assertThat(countConfirmations()).isGreaterThan(abortedCount + unansweredCount);
   }
 

@@ -172,6 +172,9 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
           worker.runTransaction(
               List.of(worker.taskAppends.getLast(), new MicroOperation.Read(key, null)),
               SweepKind.CONCLUSIVE);
+      if (reply.outcome() == Outcome.FAIL) {
+        worker.taskAppends.removeLast();
+      }
       if (reply.outcome() != Outcome.OK) {
         return null;
       }
@@ -181,14 +184,20 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
           (int)
               values.stream()
                   .filter(value -> !earlierAppends.contains(new MicroOperation.Append(key, value)))
+                  .filter(value -> !confirmation.excludedValues().contains(value))
                   .count());
     }
     return new TaskResult(
         confirmation.taskId(),
         List.copyOf(lengths),
-        worker.taskAppends.stream()
-            .map(append -> ((MicroOperation.Append) append).value())
-            .collect(Collectors.toSet()),
+        confirmation.keys().stream()
+            .map(
+                key ->
+                    worker.taskAppends.stream()
+                        .filter(append -> append.key() == key)
+                        .map(append -> ((MicroOperation.Append) append).value())
+                        .collect(Collectors.toSet()))
+            .toList(),
         List.of());
   }
 

@@ -147,13 +147,21 @@ final class Session {
   /** Records and runs one transaction, and returns whether it committed. Switches node if not. */
   boolean tryCommit(List<MicroOperation> operations, SweepKind sweepKind)
       throws InterruptedException {
-    if (tryConnect()
-        && runInvocation(context.log.addInvocation(operations, sweepKind)) == Outcome.OK) {
-      return true;
+    return attemptCommit(operations, sweepKind) == Outcome.OK;
+  }
+
+  /** As {@link #tryCommit}. Without a connection, the outcome is {@link Outcome#FAIL}. */
+  Outcome attemptCommit(List<MicroOperation> operations, SweepKind sweepKind)
+      throws InterruptedException {
+    Outcome outcome =
+        tryConnect()
+            ? runInvocation(context.log.addInvocation(operations, sweepKind))
+            : Outcome.FAIL;
+    if (outcome != Outcome.OK) {
+      closeClient();
+      node = getNode(node.index() + 1);
     }
-    closeClient();
-    node = getNode(node.index() + 1);
-    return false;
+    return outcome;
   }
 
   /**

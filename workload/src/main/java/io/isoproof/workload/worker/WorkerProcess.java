@@ -175,13 +175,13 @@ public final class WorkerProcess implements AutoCloseable {
         }
         yield ReadTask.readKeys(context, read, task::isCancelled);
       }
-      case WorkerRequest.AppendAndRead(long taskId, List<Long> keys) when keys.isEmpty() -> {
+      case WorkerRequest.AppendAndRead(long taskId, List<Long> keys, _) when keys.isEmpty() -> {
         WriteProbes.commitAppend(context, task::isCancelled);
         yield TaskResult.of(taskId);
       }
-      case WorkerRequest.AppendAndRead(long taskId, List<Long> keys) -> {
+      case WorkerRequest.AppendAndRead confirmation -> {
         recordClockSamples();
-        yield WriteProbes.confirmKeys(context, taskId, keys, task::isCancelled);
+        yield WriteProbes.confirmKeys(context, confirmation, task::isCancelled);
       }
       case WorkerRequest.Start start -> {
         context.activity.startCounting(start);

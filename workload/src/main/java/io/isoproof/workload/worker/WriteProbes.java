@@ -1,8 +1,10 @@
 package io.isoproof.workload.worker;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
 import io.isoproof.workload.TaskResult;
+import io.isoproof.workload.WorkerRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -60,11 +62,12 @@ final class WriteProbes {
    * latest version, so that read tells loss from lag.
    */
   static TaskResult confirmKeys(
-      WorkerContext context, long taskId, List<Long> keys, BooleanSupplier isCancelled)
+      WorkerContext context, WorkerRequest.AppendAndRead request, BooleanSupplier isCancelled)
       throws InterruptedException {
+    List<Long> keys = request.keys();
     List<Long> pendingKeys = new ArrayList<>(keys);
     Map<Long, Integer> lengthsByKey = new HashMap<>();
-    Set<Long> ownValues = ConcurrentHashMap.newKeySet();
+    Map<Long, Set<Long>> valuesByKey = new ConcurrentHashMap<>();
     SessionThreads.runSessions(
         context,
         1,
@@ -77,12 +80,19 @@ final class WriteProbes {
                 long key = pendingKeys.get(index);
                 MicroOperation.Read read = new MicroOperation.Read(key);
                 MicroOperation.Append append = context.generator.generateAppendTo(key);
+                Set<Long> ownValues =
+                    valuesByKey.computeIfAbsent(key, _ -> ConcurrentHashMap.newKeySet());
                 ownValues.add(append.value());
-                if (session.tryCommit(List.of(append, read), SweepKind.CONCLUSIVE)) {
+                Outcome outcome =
+                    session.attemptCommit(List.of(append, read), SweepKind.CONCLUSIVE);
+                if (outcome == Outcome.FAIL) {
+                  ownValues.remove(append.value());
+                } else if (outcome == Outcome.OK) {
                   // An indeterminate attempt may have committed, and is no revealed append.
                   long length =
                       Arrays.stream(Objects.requireNonNull(read.getResult()))
                           .filter(value -> value == append.value() || !ownValues.contains(value))
+                          .filter(value -> !request.excludedValues().contains(value))
                           .count();
                   lengthsByKey.put(key, (int) length);
                   pendingKeys.remove(index);
@@ -90,9 +100,9 @@ final class WriteProbes {
               }
             });
     return new TaskResult(
-        taskId,
+        request.taskId(),
         keys.stream().map(key -> lengthsByKey.getOrDefault(key, TaskResult.UNREAD)).toList(),
-        Set.copyOf(ownValues),
+        keys.stream().map(key -> Set.copyOf(valuesByKey.getOrDefault(key, Set.of()))).toList(),
         List.of());
   }
 }

@@ -21,6 +21,7 @@ import io.isoproof.workload.shape.KeyDistribution;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
@@ -39,12 +40,31 @@ class ConfirmingAppendTest {
       List<NodeRead> reads =
           List.of(
               new NodeRead(0, new KeySelection.Listed(keys)),
-              new NodeRead(0, new KeySelection.Listed(keys, confirmation.appendedValues())));
+              new NodeRead(
+                  0, new KeySelection.Listed(keys, confirmation.appendedValues().getFirst())));
 
       TaskResult result = runTask(process, 3, new WorkerRequest.Read(3, reads, null));
       process.submitRequest(new WorkerRequest.Exit());
 
       assertThat(result.reads()).flatExtracting(ReadResult::listLengths).containsExactly(2, 1);
+    }
+  }
+
+  @Test
+  void lengthOfAConfirmationExcludesTheValuesOfAnEarlierOne() throws Exception {
+    List<Long> keys = List.of(3L, 4L);
+    try (WorkerProcess process = startProcess()) {
+      TaskResult first = runTask(process, 1, new WorkerRequest.AppendAndRead(1, keys));
+
+      TaskResult second =
+          runTask(
+              process,
+              2,
+              new WorkerRequest.AppendAndRead(2, keys, first.appendedValues().getFirst()));
+      process.submitRequest(new WorkerRequest.Exit());
+
+      assertThat(second.listLengths()).containsExactly(1, 2);
+      assertThat(second.appendedValues()).extracting(Set::size).containsExactly(1, 1);
     }
   }
 
