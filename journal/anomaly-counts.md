@@ -1,0 +1,57 @@
+# Counting anomalies, and a verdict for each cluster
+
+## Problem
+
+A report had six examples and no total, for a run that had lost 4,413 appends. Every search stopped at its first cycle, and the rules
+for direct anomalies skipped whatever the sample would discard. For the same reason, a clean cluster beside a broken one was `undecided`.
+
+## Decisions
+
+Only the chosen options were built. The others were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which cycles | Every pair with a direct edge in each direction, and within 8,192 visits a page, longer cycles that share no transaction with a counted one | All simple cycles: exponential, and one defect counts once for each path around it. Cyclic pages: saturates at one in 16,384 transactions, and has no type. Components: one holds nearly a whole broken history |
+| When | Each page after its search, kept until a page that it read changes | At the end: a pass over the night |
+| Node and time | A block's nodes and wall times are decoded for its first anomaly, and kept off-heap | For every block: a clean check would pay for it. A list of counted ranks: unbounded |
+| Time resolution | Each group doubles its interval until it has 128 non-empty ones, which is independent of the order of additions | One interval for the run: a frequent anomaly would blur a rare one |
+| Lost appends | Every committed append that the sweep lacks, once one loss is proven | Only the provable ones: the sweep confirms 8 keys, which had 12 of a run's 254 lost appends |
+| `incompatible-order` | Keys | Reads: which of two lists is the version order depends on ranks, and one rollback gives any number |
+| A cluster's verdict | Search again without the clusters that have a proof, in the pages that had a cycle, until a search finds nothing | A count of zero: one long cycle exceeds every budget of counting. A search for each cluster: multiplies a clean check's cost |
+| A transaction's cluster | From its keys, checked while decoding. A history in which one spans two is one cluster | An option: every caller of the library would have to pass it |
+
+## Correctness
+
+`CountOracleTest` compares each count, with its node and time, with brute force. `ClusterVerdictTest` compares each cluster's verdict
+with a check of that cluster alone. A separate script over the export gave the same lost appends, node by node, in ten runs of 30 s:
+
+| Test | Seeds | Lost appends |
+|---|---|---|
+| `--bug lost-write`, three nodes, partitions of the primary, 500 transactions a second | 71001 to 71005 | 846, 872, 865, 900, 579 |
+| `examples/mongodb-weak.yaml`, at a planned 500 a second | 72001 to 72005 | 254, 496, 894, 1,058, 1,245 |
+
+## Cost
+
+A dedicated 32-core machine, old and new alternately, three rounds. The old version is `0c36e30`.
+
+| Command | Old | New |
+|---|---|---|
+| `bin/benchmark check --transactions 60m --scenario standard --check-options '--memory 8g'`, six checks | 4.4 to 5.7 s; 75 to 92 s of CPU | 4.4 to 5.2 s; 75 to 82 s |
+| The same with `--scenario broken-database` | 6.1 to 7.7 s; 114 to 130 s | 9.1 to 9.9 s; 175 to 194 s |
+| `bin/benchmark live --transactions 20m --workload-seconds 5 --plant G1c,lost-update,G-single-item`, checker on 4 cores: the verdict | 0.74, 0.70, 1.14 s | 1.07, 1.01, 0.93 s |
+| The same with `--isolation broken` instead of `--plant` | 2.75, 3.72, 2.41 s | 8.11, 5.37, 7.06 s |
+
+**The target, at most 1 s more for a night in which most transactions are in cycles, is missed**, already at 20 million. No night was measured.
+
+The design assumed that few pages change after the workload. In the broken database, where 9 of 10 transactions add a pair with a real-time
+edge, a replay of 3 million showed that all 184 pages change at the seal, by about 2,000 edges each. Each is then counted again in full, at about
+9 ms for its pairs and 2 ms for longer cycles, on a loaded machine.
+
+The first version also counted after each search of the sweep. That took 15 to 17 s of CPU in the sweep instead of 5 to 6 s, and up to 6 s for the list of
+incomplete keys. Counting now pauses from the end of the workload until the seal, which removed both.
+
+## What remains
+
+- Counting only the pairs whose edges have changed. A page's build knows them, but the old kinds of a pair need the number of copies of each
+  edge, a retimed page needs a full count, and the search for longer cycles would still run again.
+- Lost appends in blocks that had no earlier anomaly each cost a decoding of that block's nodes after the seal.
