@@ -19,7 +19,7 @@ Jackson creates an unwrapped value even when none of its fields is present, so `
 
 ## Checks
 
-For three stored runs, the old and the new code wrote the same document, apart from two undocumented details: a fault no longer has `"type": "FaultRecord"`, and a cluster without proofs has `"proofs": []`. The `results.json` that each of the three earlier releases wrote for its own runs appears in the index with its verdict.
+For three stored runs, the old and the new code wrote the same document, apart from one undocumented detail: a fault no longer has `"type": "FaultRecord"`. A first version also wrote `"proofs": []` for a clean cluster. That looked harmless, but `StoredRunTest` asked whether the field exists, as a user's script might, so it is omitted again. The `results.json` that each of the three earlier releases wrote for its own runs appears in the index with its verdict.
 
 ## Left open
 

@@ -80,6 +80,7 @@ public final class ResultsJson {
   public static JsonDocuments.Content encodeReport(Report report) {
     ObjectNode root = MAPPER.valueToTree(RunResults.summarizeReport(report));
     root.path("faults").forEach(ResultsJson::removeUnusedParameters);
+    root.path("clusters").forEach(ResultsJson::removeEmptyProofs);
     ObjectNode anomalies = root.putObject(ANOMALIES_FIELD);
     for (ProofFile file : report.listProofFiles()) {
       anomalies
@@ -127,6 +128,13 @@ public final class ResultsJson {
 
   private static void readAbsentAsEmpty(MutableConfigOverride override) {
     override.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY));
+  }
+
+  /** In a single history, only a cluster with proofs has that field. */
+  private static void removeEmptyProofs(JsonNode cluster) {
+    if (!cluster.has("cell") && cluster.path("proofs").isEmpty()) {
+      ((ObjectNode) cluster).remove("proofs");
+    }
   }
 
   /** Omits the parameters that belong to other kinds of fault. */
