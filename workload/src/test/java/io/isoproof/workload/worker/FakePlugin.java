@@ -93,6 +93,11 @@ final class FakePlugin implements DatabasePlugin {
     }
 
     @Override
+    public boolean isConflict(Exception error) {
+      return "conflict".equals(error.getMessage());
+    }
+
+    @Override
     public String describeError(Exception error) {
       callListener.accept("describeError");
       return Client.super.describeError(error);

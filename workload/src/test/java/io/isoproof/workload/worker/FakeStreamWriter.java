@@ -11,6 +11,7 @@ import io.isoproof.history.batch.Request;
 import io.isoproof.history.digest.DigestRecord;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.WriterStatistics;
+import io.isoproof.workload.WorkerCounts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -30,6 +31,7 @@ final class FakeStreamWriter implements StreamWriter, BatchVisitor {
   final Queue<Long> endedInvocations = new ConcurrentLinkedQueue<>();
   final Queue<RecordedTransaction> transactions = new ConcurrentLinkedQueue<>();
   final Queue<String> digests = new ConcurrentLinkedQueue<>();
+  final Queue<WorkerCounts> workerCounts = new ConcurrentLinkedQueue<>();
   private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
@@ -78,6 +80,8 @@ final class FakeStreamWriter implements StreamWriter, BatchVisitor {
   public void visitControlRecord(String json) {
     if (DigestRecord.isDigestRecord(new ControlRecord(0, 0, json))) {
       digests.add(json);
+    } else {
+      workerCounts.add(WorkerCounts.decodeJson(json));
     }
   }
 

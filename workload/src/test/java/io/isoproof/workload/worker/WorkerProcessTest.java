@@ -25,6 +25,7 @@ import io.isoproof.workload.ReadResult;
 import io.isoproof.workload.ReadResult.Status;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.WorkerConfiguration;
+import io.isoproof.workload.WorkerCounts;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
@@ -42,6 +43,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -67,6 +69,7 @@ class WorkerProcessTest {
   private final FakePlugin plugin = new FakePlugin();
   private final FakeStreamWriter writer = new FakeStreamWriter();
   private WorkerRequest.Start startRequest = new WorkerRequest.Start(0);
+  private final Semaphore statusOutput = new Semaphore(1);
   private volatile WorkerStatus lastStatus;
   private volatile TaskResult lastResult;
   private WorkerProcess process;
@@ -173,6 +176,60 @@ class WorkerProcessTest {
 
     runProbe();
     exitProcess();
+  }
+
+  @Test
+  void idleProcessHasRecordedTheCountsOfItsWorkloadAndOfNothingElse() throws Exception {
+    AtomicLong callCount = new AtomicLong();
+    AtomicLong conflictCount = new AtomicLong();
+    plugin.interceptor =
+        transaction -> {
+          if (transaction.getOperations().getFirst().key() != MARKER_KEY
+              && callCount.incrementAndGet() % 5 == 0) {
+            conflictCount.incrementAndGet();
+            throw new ConnectException("conflict");
+          }
+        };
+    startRequest = new WorkerRequest.Start(0, System.nanoTime() / 1_000_000, 600_000, MARKER_KEY);
+    startWorkload(2, 200);
+    process.submitRequest(new WorkerRequest.Stop());
+    waitUntil(
+        () ->
+            lastStatus != null
+                && lastStatus.okCount() > 0
+                && lastStatus.phase() == WorkerStatus.Phase.IDLE);
+    List<WorkerCounts> counts = List.copyOf(writer.workerCounts);
+    long workloadCount = callCount.get();
+    long workloadConflictCount = conflictCount.get();
+    runProbe();
+    exitProcess();
+
+    assertThat(writer.workerCounts).containsExactlyElementsOf(counts);
+    assertThat(counts.stream().mapToLong(WorkerCounts::transactionCount).sum())
+        .isEqualTo(workloadCount);
+    assertThat(
+            counts.stream()
+                .flatMap(record -> record.shapes().stream())
+                .mapToLong(WorkerCounts.ShapeCounts::conflictCount)
+                .sum())
+        .isEqualTo(workloadConflictCount);
+  }
+
+  @Test
+  void countsAreRecordedWhileTheStatusOutputBlocks() throws Exception {
+    startRequest = new WorkerRequest.Start(0, System.nanoTime() / 1_000_000, 600_000);
+    startWorkload(2, 1);
+
+    statusOutput.acquire();
+    try {
+      waitUntil(statusOutput::hasQueuedThreads);
+      int expectedCount = writer.workerCounts.size() + 2;
+      waitUntil(() -> writer.workerCounts.size() >= expectedCount);
+    } finally {
+      statusOutput.release();
+    }
+
+    assertThat(writer.workerCounts).anyMatch(counts -> !counts.appendSpans().isEmpty());
   }
 
   @Test
@@ -544,6 +601,8 @@ class WorkerProcessTest {
               return writer;
             },
             status -> {
+              statusOutput.acquireUninterruptibly();
+              statusOutput.release();
               lastResult = status.lastResult();
               lastStatus = status;
             });
