@@ -18,6 +18,7 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import io.isoproof.recorder.HistoryReader;
 import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.recorder.network.NetworkHistoryReader;
 import io.isoproof.report.CheckReport;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.report.output.ReportWarmUp;
@@ -89,7 +90,7 @@ final class RunFollower {
     this.recorders = recorders;
     this.options = options.withAnomalyListener(this::announceAnomaly);
     this.output = output;
-    reader = HistoryReader.open(recorders, wakeUps::release);
+    reader = new NetworkHistoryReader(recorders, wakeUps::release);
     history = new StreamedHistory(options.scratchDirectory());
     check = new LiveCheck(history, this.options);
   }

@@ -6,7 +6,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Plugins;
 import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.recorder.RecordingException;
-import io.isoproof.recorder.StreamWriter;
+import io.isoproof.recorder.network.NetworkStreamWriter;
 import io.isoproof.transport.Json;
 import io.isoproof.workload.SecretRedactor;
 import io.isoproof.workload.WorkerConfiguration;
@@ -45,7 +45,7 @@ public final class WorkerCommand implements Callable<Integer> {
             configuration,
             plugin,
             (clock, listener) ->
-                StreamWriter.open(
+                new NetworkStreamWriter(
                     configuration.recorders(),
                     configuration.parameters().streamId(),
                     configuration.createRelayPlan(),

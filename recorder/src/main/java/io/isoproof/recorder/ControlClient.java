@@ -1,6 +1,5 @@
 package io.isoproof.recorder;
 
-import io.isoproof.recorder.network.NetworkControlClient;
 import io.isoproof.recorder.protocol.RecorderLocation;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.time.Duration;
@@ -22,11 +21,6 @@ public interface ControlClient extends AutoCloseable {
    * @param workerStreamsClosed true if an earlier coordinator began to seal the run
    */
   record Takeover(int epoch, List<String> records, boolean workerStreamsClosed) {}
-
-  /** Opens a client without waiting for connections. */
-  static ControlClient open(RecorderGroup group) {
-    return new NetworkControlClient(group);
-  }
 
   /**
    * Fences all earlier coordinators on a majority with a new epoch, reads their control streams,

@@ -1,7 +1,6 @@
 package io.isoproof.recorder;
 
 import io.isoproof.history.run.HistoryChunk;
-import io.isoproof.recorder.network.NetworkHistoryReader;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +10,6 @@ import org.jspecify.annotations.Nullable;
  * whichever recorder delivers them. Thread-safe.
  */
 public interface HistoryReader extends AutoCloseable {
-  /**
-   * Starts reading from the beginning of the run.
-   *
-   * @param chunkListener runs on the network thread when {@link #takeChunks} has a new chunk
-   */
-  static HistoryReader open(RecorderGroup group, Runnable chunkListener) {
-    return new NetworkHistoryReader(group, chunkListener);
-  }
-
   /** Returns the chunks that have arrived since the last call, without waiting for more. */
   List<HistoryChunk> takeChunks();
 

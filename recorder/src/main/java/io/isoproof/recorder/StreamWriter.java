@@ -2,7 +2,6 @@ package io.isoproof.recorder;
 
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.batch.InvocationCounts;
-import io.isoproof.recorder.network.NetworkStreamWriter;
 import java.time.Duration;
 import java.util.List;
 
@@ -47,21 +46,6 @@ public interface StreamWriter extends AutoCloseable {
 
     /** No further batch will be acknowledged. A missing majority is not a failure. */
     void onFailed(RecordingException exception);
-  }
-
-  /**
-   * Opens a writer without waiting for connections.
-   *
-   * @param streamId at least 0 for a worker process, and never used before in this run
-   */
-  static StreamWriter open(RecorderGroup group, int streamId, StampClock clock, Listener listener) {
-    return open(group, streamId, RelayPlan.NONE, clock, listener);
-  }
-
-  /** Opens a writer that uses relays, and hosts one until it is closed, as {@code plan} says. */
-  static StreamWriter open(
-      RecorderGroup group, int streamId, RelayPlan plan, StampClock clock, Listener listener) {
-    return new NetworkStreamWriter(group, streamId, plan, clock, listener);
   }
 
   /**

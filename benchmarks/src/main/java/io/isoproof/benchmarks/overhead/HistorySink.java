@@ -7,6 +7,7 @@ import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
 import io.isoproof.recorder.WriterStatistics;
+import io.isoproof.recorder.network.NetworkStreamWriter;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -25,7 +26,7 @@ final class HistorySink {
 
   static HistorySink createRecording(RecorderGroup group) {
     return new HistorySink(
-        (streamId, clock, listener) -> StreamWriter.open(group, streamId, clock, listener));
+        (streamId, clock, listener) -> new NetworkStreamWriter(group, streamId, clock, listener));
   }
 
   static HistorySink createDiscarding() {

@@ -7,6 +7,7 @@ import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.WriterStatistics;
+import io.isoproof.recorder.network.NetworkControlClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -147,7 +148,7 @@ public final class RecordingBenchmark implements Callable<Integer> {
 
   private WorkerDigests.Total recordRun(RecorderGroup group, @Nullable MinorityFailure failure)
       throws Exception {
-    try (ControlClient control = ControlClient.open(group)) {
+    try (ControlClient control = new NetworkControlClient(group)) {
       control.acquireEpoch(TIMEOUT).get();
       WorkerDigests.Total expected;
       try (RecordingLoad load =

@@ -13,6 +13,7 @@ import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RoundTrip;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
+import io.isoproof.recorder.network.NetworkStreamWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -55,7 +56,7 @@ final class StreamLoad implements StreamWriter.Listener {
     this.stream = stream;
     this.options = options;
     database = new SerialDatabase(stream, options.streamCount(), options.getLiveKeysPerStream());
-    writer = StreamWriter.open(group, stream, options.createRelayPlan(stream), clock, this);
+    writer = new NetworkStreamWriter(group, stream, options.createRelayPlan(stream), clock, this);
   }
 
   /** Invokes until {@code isStopped}, then completes the open invocations. */

@@ -15,6 +15,7 @@ import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.recorder.network.NetworkControlClient;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.WorkerConfiguration;
@@ -117,7 +118,7 @@ public final class SweepBenchmark implements Callable<Integer> {
         RecorderProcesses recorders =
             new RecorderProcesses(
                 directory, RECORDER_COUNT, RecorderConfiguration.UNLIMITED_BYTES, launch);
-        ControlClient control = ControlClient.open(recorders.getGroup())) {
+        ControlClient control = new NetworkControlClient(recorders.getGroup())) {
       startNodes(nodes, contents);
       control.acquireEpoch(TIMEOUT).get();
       startWorkers(nodes.getCluster(), recorders.getGroup());

@@ -19,6 +19,7 @@ import io.isoproof.coordinator.status.StatusClient;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderGroup;
+import io.isoproof.recorder.network.NetworkControlClient;
 import io.isoproof.report.output.FetchedResults;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.TestConfiguration;
@@ -200,7 +201,7 @@ public final class MachineHost implements CoordinatorHost {
 
   @Override
   public ControlClient openControlClient(RecorderGroup recorders) {
-    return ControlClient.open(recorders);
+    return new NetworkControlClient(recorders);
   }
 
   @Override

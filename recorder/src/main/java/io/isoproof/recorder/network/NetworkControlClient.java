@@ -45,11 +45,12 @@ public final class NetworkControlClient implements ControlClient {
   private volatile int epoch;
   private volatile boolean workloadEnded;
 
+  /** Opens a client without waiting for connections. */
   public NetworkControlClient(RecorderGroup group) {
     loop = new ProtocolLoop(group);
     session =
         new ControlSession(
-            loop.getLinks(), Environment.createSystem(new StampClock(ClockFault.NONE)));
+            loop.getLinks(), Environment.createSystem(new StampClock(ClockFault.NONE)::readNanos));
     var _ = loop.getFailure().thenRun(this::failPendingResults);
     loop.start(session);
   }

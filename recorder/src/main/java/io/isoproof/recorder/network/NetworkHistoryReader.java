@@ -27,12 +27,19 @@ public final class NetworkHistoryReader implements HistoryReader, QuorumReader.S
   private final BlockingQueue<HistoryChunk> chunks = new LinkedBlockingQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
 
+  /**
+   * Starts reading from the beginning of the run.
+   *
+   * @param chunkListener runs on the network thread when {@link #takeChunks} has a new chunk
+   */
   public NetworkHistoryReader(RecorderGroup group, Runnable chunkListener) {
     this.chunkListener = chunkListener;
     loop = new ProtocolLoop(group);
     reader =
         new QuorumReader(
-            loop.getLinks(), Environment.createSystem(new StampClock(ClockFault.NONE)), this);
+            loop.getLinks(),
+            Environment.createSystem(new StampClock(ClockFault.NONE)::readNanos),
+            this);
     loop.start(reader);
   }
 

@@ -43,6 +43,18 @@ public final class NetworkStreamWriter implements StreamWriter {
   private long appendedCount;
   private long acknowledgedCount;
 
+  /** Opens a writer that uses no relay. */
+  public NetworkStreamWriter(
+      RecorderGroup group, int streamId, StampClock clock, Listener listener) {
+    this(group, streamId, RelayPlan.NONE, clock, listener);
+  }
+
+  /**
+   * Opens a writer without waiting for connections. It uses relays, and hosts one until it is
+   * closed, as {@code relayPlan} says.
+   *
+   * @param streamId at least 0, and never used before in this run
+   */
   public NetworkStreamWriter(
       RecorderGroup group, int streamId, RelayPlan relayPlan, StampClock clock, Listener listener) {
     if (StreamIds.isControl(streamId)) {
@@ -58,7 +70,7 @@ public final class NetworkStreamWriter implements StreamWriter {
                 streamId,
                 endpoints.stream().map(delays::delaySending).toList(),
                 BufferLimits.DEFAULT,
-                Environment.createSystem(clock),
+                Environment.createSystem(clock::readNanos),
                 new WriterEvents());
     StateMachine machine;
     if (relayPlan.usesRelays()) {

@@ -134,7 +134,8 @@ public final class RecorderServer implements AutoCloseable {
     int index = configuration.index();
     store = loadStore(configuration);
     watermark = new SharedMemoryWatermark(configuration.group().runId(), configuration.directory());
-    Environment environment = Environment.createSystem(new StampClock(configuration.clockFault()));
+    Environment environment =
+        Environment.createSystem(new StampClock(configuration.clockFault())::readNanos);
     loop.start(
         new ReplacedDiskSource(index, loop.getLinks().get(index), store, watermark, environment));
     loop.execute(() -> loop.mergePlacement(configuration.group().parsePlacement()));
@@ -144,7 +145,8 @@ public final class RecorderServer implements AutoCloseable {
     RecorderGroup group = configuration.group();
     int index = configuration.index();
     store = loadStore(configuration);
-    Environment environment = Environment.createSystem(new StampClock(configuration.clockFault()));
+    Environment environment =
+        Environment.createSystem(new StampClock(configuration.clockFault())::readNanos);
     RecorderLocation location = group.parsePlacement().getLocation(index);
     watermark = new SharedMemoryWatermark(group.runId(), configuration.directory());
     Replica replica =

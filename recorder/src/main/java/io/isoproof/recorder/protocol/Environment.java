@@ -1,6 +1,5 @@
 package io.isoproof.recorder.protocol;
 
-import io.isoproof.recorder.StampClock;
 import java.security.SecureRandom;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -12,8 +11,8 @@ import java.util.random.RandomGenerator;
  * @param stampClock the clock whose readings go into the history
  */
 public record Environment(LongSupplier timer, LongSupplier stampClock, RandomGenerator random) {
-  public static Environment createSystem(StampClock clock) {
-    return new Environment(System::nanoTime, clock::readNanos, new SecureRandom());
+  public static Environment createSystem(LongSupplier stampClock) {
+    return new Environment(System::nanoTime, stampClock, new SecureRandom());
   }
 
   public long readTimerNanos() {

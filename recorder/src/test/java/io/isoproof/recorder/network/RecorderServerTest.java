@@ -164,7 +164,7 @@ final class RecorderServerTest {
   void fencedCoordinatorNeitherClosesAStreamNorEndsTheWorkload() throws Exception {
     startAllServers();
     control.acquireEpoch(TIMEOUT).get();
-    ControlClient successor = ControlClient.open(group);
+    ControlClient successor = new NetworkControlClient(group);
     clients.add(successor);
     int epoch = successor.acquireEpoch(TIMEOUT).get().epoch();
     awaitStatuses(status -> status.epoch() == epoch);
@@ -418,7 +418,7 @@ final class RecorderServerTest {
   void roundTripIncludesInjectedDelaysAndOffset() throws Exception {
     startAllServers();
     StampClock clock = new StampClock(new ClockFault(3_600_000, 0, 0, 0, 0, 30, 10));
-    clients.add(StreamWriter.open(group, 0, clock, events));
+    clients.add(new NetworkStreamWriter(group, 0, clock, events));
 
     RoundTrip trip = events.roundTrip.get();
     assertThat(Duration.ofNanos(trip.localReceiveNanos() - trip.localSendNanos()))
@@ -477,13 +477,14 @@ final class RecorderServerTest {
   }
 
   private ControlClient openControlClient(RecorderGroup target) {
-    ControlClient client = ControlClient.open(target);
+    ControlClient client = new NetworkControlClient(target);
     clients.add(client);
     return client;
   }
 
   private StreamWriter appendBatches(int stream, int batchCount) {
-    StreamWriter writer = StreamWriter.open(group, stream, new StampClock(ClockFault.NONE), events);
+    StreamWriter writer =
+        new NetworkStreamWriter(group, stream, new StampClock(ClockFault.NONE), events);
     clients.add(writer);
     for (int sequence = 0; sequence < batchCount; sequence++) {
       writer.append(

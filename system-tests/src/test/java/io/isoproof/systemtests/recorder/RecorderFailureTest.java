@@ -18,6 +18,7 @@ import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.RecorderStatus.State;
 import io.isoproof.recorder.RecordingException.Reason;
+import io.isoproof.recorder.network.NetworkControlClient;
 import io.isoproof.recorder.storage.SharedMemoryWatermark;
 import io.isoproof.systemtests.ExtendedTest;
 import java.io.IOException;
@@ -113,7 +114,7 @@ final class RecorderFailureTest {
     awaitStatuses(status -> status.index() == 0 || status.state() == State.ACTIVE);
     destroyRecorders(1);
     control.close();
-    control = ControlClient.open(recorders.getGroup());
+    control = new NetworkControlClient(recorders.getGroup());
 
     assertThat(control.acquireEpoch(TIMEOUT).get().records()).containsExactly("[1]");
     assertCopyEquals(4, finishRun());
@@ -204,7 +205,7 @@ final class RecorderFailureTest {
   private void startRecorders(int recorderCount, long maxBytes) throws Exception {
     recorders =
         new RecorderProcesses(directory, recorderCount, maxBytes, JvmRole.RECORDER.listOptions());
-    control = ControlClient.open(recorders.getGroup());
+    control = new NetworkControlClient(recorders.getGroup());
     load = new RecordingLoad(recorders.getGroup(), FULL_LOAD);
     awaitStatuses(status -> status.state() == State.ACTIVE && status.batchCount() > 0);
     control.acquireEpoch(TIMEOUT).get();

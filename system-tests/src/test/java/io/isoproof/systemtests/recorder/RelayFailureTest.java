@@ -13,6 +13,7 @@ import io.isoproof.recorder.RecordingException;
 import io.isoproof.recorder.RelayPlan;
 import io.isoproof.recorder.StampClock;
 import io.isoproof.recorder.StreamWriter;
+import io.isoproof.recorder.network.NetworkStreamWriter;
 import io.isoproof.run.state.RunStatus;
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
@@ -107,7 +108,8 @@ final class RelayFailureTest implements StreamWriter.Listener {
   /** The writers of the first 50 processes host a relay each. */
   private StreamWriter openWriter(RecorderGroup group, int processIndex) {
     RelayPlan plan = new RelayPlan(processIndex, PROCESS_COUNT, 0);
-    return StreamWriter.open(group, processIndex, plan, new StampClock(ClockFault.NONE), this);
+    return new NetworkStreamWriter(
+        group, processIndex, plan, new StampClock(ClockFault.NONE), this);
   }
 
   private static void recordPhase(StreamWriter writer) throws InterruptedException {
