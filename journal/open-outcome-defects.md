@@ -1,65 +1,27 @@
 # Open defects
 
-These are the README's [known issues](../README.md#known-issues). Each test is expected to fail, so a fix must remove its annotation and its rows. The file in `bugs/` that names a test has the cause.
+The README's [known issues](../README.md#known-issues) are the open bugs. Each has a test that is expected to fail.
 
-## A broken database can pass
-
-| Defect | Test |
-|---|---|
-| A restarted server's exit before it is found ready passes if it dies in its first transaction. | `RestartExitScenarioTest.exitInTheFirstTransactionFails` |
-| It also passes if no report of its commit survives, as when the worker's machine fails at that moment. | `RestartExitScenarioTest.exitAfterACommitFailsIfTheWorkersMachineFailsAtOnce` |
-| It also passes if the process before or after it may have served that commit. | `RestartExitScenarioTest.exitAfterACommitThatStartedBeforeTheCrashFails` |
-| With several nodes, it also passes if the client does not report which node served a transaction. | `RestartExitScenarioTest.exitAfterACommitFailsIfTheClientDoesNotSetTheNode` |
-| It also passes if a service's start command launches the server again, and succeeds. | `NodeJournalTest.serverThatAStartCommandReplacesIsAFailedStart` |
-| A restarted server's exit passes if its only successful readiness check came just before its agent reported it, and it then lost its quorum until the exit. | `UnmarkedNodeExitScenarioTest.exitRightAfterAQuorumReturnsFailsNodeExits` |
-| A stop passes if the server exits cleanly, and the trap of a wrapper that polls it then fails with 1. | `CleanStopTest.failedStepOfAPollingWrapperHasItsExitCode` |
-| Under a wrapper that translates the stop signal, a shutdown passes that takes up to twice the stop timeout. | `CleanStopTest.slowServerUnderATranslatingWrapperExceedsTheTimeout` |
-| Before Linux 6.15, a failed stop passes if a wrapper that cannot be suspended discards the server's exit code, as `supervisord` or a restart loop in Python does. | `CleanStopTest.hungServerThatItsWrapperKillsDoesNotStopCleanlyWithoutPidfds` |
-| Before Linux 6.15, a daemon's failed shutdown passes unless its wrapper reports it with a code other than 1 or 127. | `CleanStopTest.trapReportsTheFailureOfItsDaemonWithoutPidfds` |
-
-## A correct database can exit with 4
-
-| Defect | Test |
-|---|---|
-| `log-patterns` can match a line from before the run if a start command writes it again, as when it trims the log, and the line has no leading timestamp. | `LogFollowerTest.earlierLineOfATrimmedLogDoesNotMatch` |
-| A server that handles SIGTERM without exiting fails its stop if its wrapper stops it without a signal. | `CleanStopTest.serverThatItsWrapperStopsWithoutASignalStopsCleanly` |
-| The wrapper `set -e; server & trap 'kill $!' EXIT; wait` fails every stop, because its `kill` does. | `CleanStopTest.exitTrapThatKillsTheExitedServerStopsCleanly` |
-| If a node's start command launches a shared service manager, a fault on that node also hits the daemons of other services that the manager starts before that command returns. | `DaemonMembershipTest.killExcludesADaemonOfAnotherServiceOfTheManager` |
-| A correct node that exits in its recovery from a reboot fails `convergence` if its starts together take longer than `timeouts.recovery`. Raise that timeout. | `RepeatedRecoveryScenarioTest.twoRecoveriesThatAreEachWithinTheTimeoutPass` |
-
-## A run can exit with 2 although it could be decided
-
-| Defect | Test |
-|---|---|
-| Under `consistent-view`, a correct Jepsen file with long forks and many unread blind appends can be `unknown`, above all if its lines are not in time order. An exact check is NP-complete, so the search has a budget. | `UnreadAppendOracleTest.concatenatedLogsOfADatabaseWithLongForksAreValid` |
-| A worker process that resumes with a commit between the final sweep and the seal makes the run `unknown` if one recorder has not heard that its stream is closed. | `ClosedStreamTest.sealOmitsABatchThatAMajorityRefuses` |
-| If one of three recorder machines is lost and another reboots between the run log's last acknowledgement and the stored seal, the lost recorder is not replaced, and the run ends unsealed. | `RecorderReplacementScenarioTest.lostRecorderMovesIfAPeerRebootsAfterTheLastRecordIsDurable` |
-
-## A process can outlive the run
-
-| Defect | Test |
-|---|---|
-| On a full copy-on-write disk, a service manager's service outlives the run if its agent dies during the start command, or may not run `prlimit` on it and dies later. | `DaemonMembershipTest.managedServiceOfAnUnrecordedStartCommandIsKilled` |
-| A daemon escapes faults and outlives the run if a wrapper that runs its server under `setsid` starts it after the start command has returned. So does one that a service under another node's service manager starts before its own start command has returned. | `DaemonMembershipTest.killReachesALaterDaemonOfAWrapperThatCallsSetsid` |
-
-## Suspected, and without a test
+## Unexplained, and without a wrong outcome
 
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
 - The recorders once stalled for 19 s at 450,000 transactions a second. The [cause](recorder-overload.md) is not isolated.
-- By reading, the exit code of a restarted server is not judged if it does not listen yet when its wrapper has exited in a stop.
-- By reading, an exit before readiness passes if a wrapper replaces a server that listened for under 200 ms or that an earlier agent started, or during a service's start command outside a heal.
-- By reading, an agent that restarts forgets where a node's last launch begins in its output, so earlier output might excuse an exit.
-- By reading, before Linux 6.15 a temporary server that commits on the node's port during a restart fails `node-exits` even if it stops cleanly.
-- By reading, commits that a killed worker process had not recorded can cover a window that they miss by about 1 s.
-- By reading, a hung node whose heal is confirmed only in the final stop passes if `node-exits` is off together with `durability` or `convergence`.
-- By reading, the sweep can miss a loss that an indeterminate append hides if its confirming task repeated an attempt. The checker's proof is unaffected.
-- By reading, `fetch` in a run directory that missed a recorder's move counts the old location toward an unsealed history's majority.
-- With `workers-per-program: 1`, a correct database failed `max-outage` when three of four client programs took 14 s to start. It was seen once on each of two commits, and is not diagnosed.
-- `heal` does not seal an invalid run that ended unsealed, so by reading the other models stay `unknown`.
-- A target's readiness deadline that passes while its machine reboots, before it is declared lost, counts as missed.
-- One starved run had 12 unread exit codes after an agent's crash. Five attempts did not reproduce them.
-- One schedule with overlapping failures of two recorders skipped a fault without a known reason. 3,000 such schedules did not reproduce it.
-- `RelayFailureTest` once timed out at a load average of 160 on 32 cores. It passed beside 5 and 15 busy loops a core.
+
+## Closed suspicions
+
+| Suspicion | Result | Test |
+|---|---|---|
+| A restarted server's code is not judged if its wrapper exits first. A temporary server fails `node-exits` before Linux 6.15 | Gone with the [code that inferred the server](process-supervision.md) | |
+| An exit passes if a wrapper replaces the server, or in a service's start outside a heal | Such a wrapper is refused, and that start is journaled | `NodeContractTest.everyUnrequestedExitHasItsCode` |
+| A restarted agent forgets where a launch's output begins | Fixed | `NodeContractTest.exitWithoutAnAgentHasItsCodeAndOnlyItsOwnOutput` |
+| A starved run had 12 unread exit codes | Never reproduced. The watcher with its 5 s timeout is gone | `NodeContractTest.starvedMonitorNeitherLosesACodeNorFailsAStop` |
+| A hung node passes if it heals in the final stop and checks are off | Real, and fixed | `HealInFinalStopScenarioTest.hungNodeDoesNotPassWhicheverChecksAreOff` |
+| A readiness deadline passes during a reboot | Real, and fixed | `RebootInRecoveryScenarioTest` |
+| A repeated confirming append hides a loss from the sweep | Real, and fixed. The checker had proven the loss in each case | `RevealedAppendScenarioTest.lostAppendIsConfirmedIfTheConfirmingTaskRepeatsAnAttempt` |
+| `fetch` counts a moved recorder's old location | Real, and fixed | `DamagedHistoryTest.copyOfAReplacedRecorderDoesNotCountTowardTheMajority` |
+| `heal` does not seal an invalid run | Real in local runs, and fixed | `HarnessFailureTest.healSealsAnInvalidRunThatEndedWithoutItsRecorders` |
+| A fault was skipped under failures of two recorders | Its seed was not recorded. No skip in a grid of 568 such outages, and no unexplained one in 4,000 directed schedules | `RecorderOutageScenarioTest` |
+| `RelayFailureTest` timed out at a load average of 160 | Not reproduced at about 150. By reading, a writer keeps the slow direct route while no relay answers within 120 ms, which costs only time | |
 
 ## Random schedules
 
