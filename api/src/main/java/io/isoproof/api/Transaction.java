@@ -12,6 +12,7 @@ public final class Transaction {
   private final List<MicroOperation> operations;
   private Node node;
   private boolean commitSent;
+  private boolean hasExplicitNode;
   private boolean onReplica;
   private @Nullable String databaseTransactionId;
 
@@ -52,6 +53,12 @@ public final class Transaction {
   /** Records that the client routed this transaction to {@code node}. */
   public void setNode(Node node) {
     this.node = node;
+    hasExplicitNode = true;
+  }
+
+  /** Returns whether the client has called {@link #setNode}. */
+  public boolean hasExplicitNode() {
+    return hasExplicitNode;
   }
 
   /** Records that a replica ran this transaction. The report counts these for each node. */
