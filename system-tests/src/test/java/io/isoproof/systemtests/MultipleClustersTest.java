@@ -43,8 +43,10 @@ class MultipleClustersTest {
           .allMatch(node -> node.readKeyCount() > 0);
       assertThat(Files.readString(run.getDirectory().resolve("junit.xml")))
           .contains(
-              "In cluster c2:", "name=\"cluster c2\"><failure", "Total G-single-item-realtime")
-          .doesNotContain("name=\"cluster c3\"><skipped");
+              "In cluster c2:",
+              "Total G-single-item-realtime",
+              "name=\"cluster c2\" time=\"0.000\"><failure",
+              "name=\"cluster c3\" time=\"0.000\"></testcase>");
       assertThat(Files.readString(run.getDirectory().resolve("report.html")))
           .contains("<strong>cluster c2</strong>", "<tr id=\"cluster-c3\">");
     }
