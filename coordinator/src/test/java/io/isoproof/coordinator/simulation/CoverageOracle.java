@@ -26,6 +26,12 @@ import java.util.stream.LongStream;
 record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
   private static final int MIN_APPEND_COUNT = 10;
 
+  /** The ticks of one record, and the one that records it. */
+  private static final long MAX_UNRECORDED_TICK_COUNT = 1_000 / SimulatedFleet.TICK_MILLIS + 1;
+
+  /** A worker's origin differs from the plan's by the delay of its fastest report. */
+  private static final long MAX_ORIGIN_ERROR_MILLIS = 600;
+
   void checkCoverage() {
     if (run.hasClockPaused) {
       require(
@@ -64,10 +70,16 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         coverage);
 
     long commitCount = truth.observer.countCommits(database) * run.transactionWeight;
+    // Whatever fails, each process loses at most the commits of its last second.
+    long maxLostCount =
+        truth.isUndisturbed()
+            ? 0
+            : listCommitsByWorker(database).size()
+                * MAX_UNRECORDED_TICK_COUNT
+                * run.transactionWeight;
     require(
         coverage.appendOkCount() <= commitCount
-            && (!truth.isUndisturbed()
-                || coverage.appendOkCount() >= 0.7 * commitCount - 10 * run.transactionWeight),
+            && coverage.appendOkCount() >= commitCount - maxLostCount,
         "%d appends committed, unlike in %s",
         commitCount,
         coverage);
@@ -78,7 +90,7 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
       require(windowMillis >= 4_000 && windowMillis < 8_000, "a window has %d ms", windowMillis);
       require(
           coverage.committingWindowCount()
-                  <= countWindows(database, windowMillis, ExpectedCoverage.TOLERANCE_MILLIS, 1)
+                  <= countWindows(database, windowMillis, MAX_ORIGIN_ERROR_MILLIS, 1)
               && coverage.committingWindowCount() >= countSteadyWindows(database, windowMillis)
               && (!truth.failures.isEmpty()
                   || coverage.committingWindowCount()
@@ -109,13 +121,16 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         .count();
   }
 
+  private List<TickSet> listCommitsByWorker(SimulatedDatabase database) {
+    return truth.observer.planCommitsByWorker.entrySet().stream()
+        .filter(entry -> entry.getKey().database.equals(database))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
   /** Counts the windows throughout which one process committed. No failure hides such a window. */
   private long countSteadyWindows(SimulatedDatabase database, long windowMillis) {
-    List<TickSet> commitsByWorker =
-        truth.observer.planCommitsByWorker.entrySet().stream()
-            .filter(entry -> entry.getKey().database.equals(database))
-            .map(Map.Entry::getValue)
-            .toList();
+    List<TickSet> commitsByWorker = listCommitsByWorker(database);
     return LongStream.range(0, run.configuration.duration().toMillis() / windowMillis)
         .map(index -> index * windowMillis)
         .filter(

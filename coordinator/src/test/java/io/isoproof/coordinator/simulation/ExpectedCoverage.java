@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** Whether a run that started its workload tested too little. */
 record ExpectedCoverage(RunTruth truth) {
-  /** Workers count once a second, and a takeover or a killed worker hides some counts. */
+  /** Workers count once a second, and a killed worker loses its last record. */
   static final long TOLERANCE_MILLIS = 2_000;
 
   /** A planned fault of the database, and whether it took effect while workers ran. */
@@ -253,7 +253,7 @@ record ExpectedCoverage(RunTruth truth) {
         samples.load().measureLongestMillis(getStartMillis() + 1_500, getEndMillis() - 500, false)
             < 600;
     return Certainty.of(
-        hasSteadyLoad && outageMillis > limitMillis + 2 * TOLERANCE_MILLIS,
+        hasSteadyLoad && outageMillis > limitMillis + TOLERANCE_MILLIS,
         outageMillis > limitMillis - TOLERANCE_MILLIS);
   }
 }
