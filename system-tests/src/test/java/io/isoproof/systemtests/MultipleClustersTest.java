@@ -32,7 +32,7 @@ class MultipleClustersTest {
           .extracting(JsonNode::asText)
           .contains("G-single-item-realtime");
       assertThat(results.get("clusters"))
-          .extracting(cluster -> !cluster.path("proofs").isEmpty())
+          .extracting(cluster -> cluster.has("proofs"))
           .containsExactly(false, true, false);
       assertThat(results.get("clusters").findValuesAsText("outcome"))
           .containsExactly("valid", "invalid", "valid");
