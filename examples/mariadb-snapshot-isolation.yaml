@@ -12,8 +12,4 @@ database:
     isolation: repeatable-read
     innodb-snapshot-isolation: true
 
-workload:
-  workers: 16
-  live-keys: 32
-
 faults: none

@@ -11,9 +11,6 @@ database:
     version: "8.0"
     write-concern: "1"
 
-workload:
-  live-keys: 10000
-
 faults:
   interval: 5s
   duration: 6s

@@ -11,10 +11,4 @@ database:
     version: "12.3"
     isolation: serializable
 
-workload: # Few short-lived keys, so that inserts are frequent and contended.
-  workers: 16
-  live-keys: 8
-  appends-per-key: 4
-  key-distribution: uniform
-
 faults: none

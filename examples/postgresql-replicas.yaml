@@ -13,9 +13,4 @@ database:
     isolation: repeatable-read
     read-from: all
 
-workload:
-  live-keys: 16
-  key-distribution: uniform
-  read-fraction: 0.8
-
 faults: none
