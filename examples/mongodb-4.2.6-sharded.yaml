@@ -15,6 +15,7 @@ database:
 
 workload:
   workers: 64
+  shapes: standard # The bug needs commits on both shards in a failover, and the other shapes have few.
   timeout: 15s # Longer than a failover, so that clients receive the result of a resent commit.
 
 faults:

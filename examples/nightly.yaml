@@ -9,7 +9,7 @@ database:
   nodes: 9
 
 workload:
-  workers: 400
+  workers: 400 # They rotate through the default shapes.
   rate: 51000 # 2% above the goal, because a fault just before the end cannot be made up
   lookahead: 12 # fewer fsyncs by the recorders, which share the database's disk
 

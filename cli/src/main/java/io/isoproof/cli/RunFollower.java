@@ -26,6 +26,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ControlStreams;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.outcome.ProofShapes;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -304,7 +305,7 @@ final class RunFollower {
   private void announceAnomaly(Proof proof) {
     if (!provenTypes.contains(proof.type())) {
       try {
-        ReportDirectory.writeAnnouncedProof(proof, directory);
+        ReportDirectory.writeAnnouncedProof(ProofShapes.addShapes(proof, configuration), directory);
         proofWritten = true;
       } catch (IOException e) {
         System.err.println("cannot write the proof of " + proof.type() + ": " + e);

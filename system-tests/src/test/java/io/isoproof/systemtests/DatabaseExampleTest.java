@@ -41,7 +41,8 @@ class DatabaseExampleTest {
   @Test
   void mariaDbLosesUpdatesAtRepeatableRead() throws Exception {
     InstalledDatabases.assumeInstalled("mariadb-10.11");
-    verifyRace("mariadb", 0, 5_000, "lost-update", "G-single-item");
+    // A round of the shapes takes at most 15 s.
+    verifyRace("mariadb", 15, 5_000, "lost-update", "G-single-item");
   }
 
   @ExtendedTest
@@ -61,7 +62,7 @@ class DatabaseExampleTest {
   @ExtendedTest
   @ParameterizedTest
   @CsvSource({
-    "postgresql-12.3, postgresql-12.3, 0, 240000, G2-item",
+    "postgresql-12.3, postgresql-12.3, 30, 240000, G2-item",
     "galera, mariadb-10.11, 60, 20000, lost-update"
   })
   void exampleProvesItsDocumentedRace(
