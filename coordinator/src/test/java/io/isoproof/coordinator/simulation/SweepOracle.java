@@ -15,16 +15,9 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
   void checkCluster() {
     ExpectedFindings expected = new ExpectedFindings(truth);
     RunOutcome.Kind kind = outcome.decideKind();
-    // The checker samples the proofs of each type over the whole run, so it may keep none of a
-    // cluster.
-    boolean sharesProofs =
-        truth.run.databases.stream()
-            .anyMatch(
-                other -> !other.equals(database) && expected.hasAnomaly(other) != Certainty.NO);
     Certainty hasAnomaly = expected.hasAnomaly(database);
     require(
-        (sharesProofs ? hasAnomaly.and(Certainty.MAYBE) : hasAnomaly)
-            .permits(kind == RunOutcome.Kind.INVALID),
+        hasAnomaly.permits(kind == RunOutcome.Kind.INVALID),
         "a cluster with defect %s has the outcome %s",
         database.defect,
         kind);
