@@ -110,6 +110,12 @@ final class RunTruth {
     return streamMonitorKillMillis(node).findAny().isPresent();
   }
 
+  /** Returns whether the node was ever stopped by a reboot or by the loss of its monitor. */
+  boolean isInterrupted(Node node) {
+    return hasLostMonitor(node)
+        || hasFailure(failure -> failure.cutsPower() && failure.machine().equals(node.machine()));
+  }
+
   /** Returns whether neither a failure, a fault nor the user has hit the harness. */
   boolean isUndisturbed() {
     return failures.isEmpty()

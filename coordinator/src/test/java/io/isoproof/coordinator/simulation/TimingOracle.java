@@ -68,9 +68,27 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
           Step.VERDICT,
           lastSweptMillis,
           run.getStartMillis(RunPhase.FINISHED),
-          VERDICT_MILLIS + (truth.healed ? RESTART_MILLIS : 0),
+          VERDICT_MILLIS
+              + (truth.healed ? RESTART_MILLIS : 0)
+              + measureRestartWaitMillis(lastSweptMillis),
           run.databases);
     }
+  }
+
+  /**
+   * The final stop waits for up to {@code timeouts.recovery} for a node that runs again after an
+   * interruption, and is not ready.
+   */
+  private long measureRestartWaitMillis(long startMillis) {
+    long endMillis = startMillis + run.configuration.timeouts().recovery().toMillis();
+    return truth.nodes.stream()
+        .filter(truth::isInterrupted)
+        .map(truth::getSamples)
+        .mapToLong(
+            samples ->
+                samples.running().measureMillis(startMillis, endMillis)
+                    - samples.ready().measureMillis(startMillis, endMillis))
+        .reduce(0, Math::max);
   }
 
   /**
