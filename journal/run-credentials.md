@@ -52,3 +52,5 @@ Each connection to its three ports begins with the secret. That costs no round t
 ## Local options on a fleet
 
 Workers took `connection-parameters` from their agent alone, so a test file's TLS settings were dropped. Sending the value was rejected: it names files of one machine, and a JDBC URL can name classes to load. The machines compare 24-bit digests instead, and a difference refuses the run.
+
+That rule is too strict for commands and paths. They differ between machines by design, and one test file serves both local and fleet runs. So an agent's own value applies, and only an agent without one refuses the run.

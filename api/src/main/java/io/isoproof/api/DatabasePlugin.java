@@ -21,7 +21,7 @@ public interface DatabasePlugin {
 
   /**
    * Returns the names of the local options that only {@link #createLauncher} uses. On a fleet each
-   * agent has its own values, and a test file that sets another is refused.
+   * agent uses its own values. A run is refused if only the test file has a value.
    */
   default Set<String> getLauncherOptionNames() {
     return Set.of();

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each process of a fleet uses the test file's local options, or the run is refused. */
+/** A fleet never drops a local option of the test file silently. */
 class FleetOptionsTest {
   private static final String ALL_ROLES = "node,recorder,worker,checker";
   private static final String PARAMETERS = "ApplicationName=from-the-options";
@@ -34,6 +34,29 @@ class FleetOptionsTest {
         try (TestRun run = fleet.startRun("run" + ++runCount, entry.getKey())) {
           assertThat(run.awaitExit(254).standardError()).contains(entry.getValue());
         }
+      }
+    }
+  }
+
+  @Test
+  void agentsLauncherOptionReplacesTheTestFilesWithAWarning() throws Exception {
+    try (var fleet = new LoopbackFleet(directory)) {
+      fleet.startAgent(
+          1,
+          ALL_ROLES,
+          Map.of(
+              "external", Map.of("client-command", "exec sleep 600", "start-command", "exit 71")));
+
+      try (TestRun run =
+          fleet.startRun(
+              "run",
+              "{plugin: external, nodes: 1, options: {client-command: exec sleep 600, start-command: exit 72}}")) {
+        IsoproofProcess.waitUntil(
+            "the agent's start-command exits",
+            () -> run.readProgress().contains("exited with code 71"));
+        assertThat(run.readProgress())
+            .contains(
+                "warning: database.options.start-command has another value in the database-options of agent agent1");
       }
     }
   }

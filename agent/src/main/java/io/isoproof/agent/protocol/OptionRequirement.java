@@ -16,7 +16,7 @@ public record OptionRequirement(String name, Kind kind, @Nullable String digest)
 
   /** Which values of the option are acceptable. */
   public enum Kind {
-    /** Only agents that start nodes use the option, so theirs must be the test file's value. */
+    /** Each agent that starts nodes needs a value, which replaces the test file's. */
     LAUNCHER,
     /** Each machine that connects needs a value, which may have that machine's own paths. */
     CLIENT,
@@ -40,7 +40,7 @@ public record OptionRequirement(String name, Kind kind, @Nullable String digest)
   /** Like {@link #findClientViolation}, for this requirement. */
   public Optional<String> findViolation(Map<String, String> digests, String owner) {
     String actualDigest = digests.get(name);
-    if (Objects.equals(digest, actualDigest) || (kind == Kind.CLIENT && actualDigest != null)) {
+    if (Objects.equals(digest, actualDigest) || (kind != Kind.UNIFORM && actualDigest != null)) {
       return Optional.empty();
     }
     String difference =
@@ -51,7 +51,7 @@ public record OptionRequirement(String name, Kind kind, @Nullable String digest)
                 : "sets database.options.%s, but it has another value in %s";
     String remedy =
         switch (kind) {
-          case LAUNCHER -> "set the same value there, or remove it from the test file";
+          case LAUNCHER -> "set it there, or remove it from the test file";
           case CLIENT -> "set it there too";
           case UNIFORM -> "set the same value in both";
         };

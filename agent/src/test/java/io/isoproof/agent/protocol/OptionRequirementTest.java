@@ -19,7 +19,7 @@ class OptionRequirementTest {
     "CLIENT, /a/client, /b/client, true",
     "CLIENT, /a/client, '', false",
     "LAUNCHER, --fast, --fast, true",
-    "LAUNCHER, --fast, --slow, false",
+    "LAUNCHER, /a/server, /b/server, true",
     "LAUNCHER, --fast, '', false"
   })
   void agentValueIsComparedAsTheKindRequires(

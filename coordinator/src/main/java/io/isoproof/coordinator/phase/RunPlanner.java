@@ -62,6 +62,7 @@ record RunPlanner(
     CellPlanner cellPlanner = new CellPlanner(manifest, agents, portsPerNode);
     int cellCount = cellPlanner.countCells();
     agents.forEach(agent -> requireLocalOptions(agent, cellCount > 1));
+    warnOfReplacedLauncherOptions(agents);
     if (cellCount > 1) {
       return new CellFormation(loop, fleet, messageSink).formCells(cellPlanner, cellCount);
     }
@@ -77,7 +78,7 @@ record RunPlanner(
         placement);
   }
 
-  /** Refuses a run in which the agent would ignore one of the test file's local options. */
+  /** Refuses a run in which the agent has no acceptable value for a local option that it uses. */
   private void requireLocalOptions(AgentDescription agent, boolean hasCells) {
     String plugin = manifest.configuration().database().plugin();
     boolean runsNodes = agent.roles().contains(Role.NODE);
@@ -92,12 +93,38 @@ record RunPlanner(
           };
       Optional<String> violation =
           requirement.findViolation(
-              agent.optionDigests().getOrDefault(plugin, Map.of()),
+              getOptionDigests(agent),
               "database-options.%s of agent %s".formatted(plugin, agent.name()));
       if (usesOption && violation.isPresent()) {
         throw new ConfigurationException(violation.get());
       }
     }
+  }
+
+  private void warnOfReplacedLauncherOptions(List<AgentDescription> agents) {
+    for (OptionRequirement requirement : manifest.localSettings().listOptionRequirements()) {
+      if (requirement.kind() != OptionRequirement.Kind.LAUNCHER) {
+        continue;
+      }
+      agents.stream()
+          .filter(agent -> agent.roles().contains(Role.NODE))
+          .filter(
+              agent ->
+                  !Objects.equals(
+                      requirement.digest(), getOptionDigests(agent).get(requirement.name())))
+          .findFirst()
+          .ifPresent(
+              agent ->
+                  messageSink.accept(
+                      "warning: database.options.%s has another value in the database-options of agent %s. Each agent uses its own value"
+                          .formatted(requirement.name(), agent.name())));
+    }
+  }
+
+  private Map<String, String> getOptionDigests(AgentDescription agent) {
+    return agent
+        .optionDigests()
+        .getOrDefault(manifest.configuration().database().plugin(), Map.of());
   }
 
   private int countExpectedAgents() {
