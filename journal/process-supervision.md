@@ -44,7 +44,7 @@ A monitor takes about 200 ms to start. It reads its command from a pipe, so the 
 - **One file for each node, overwritten in place,** because a heal must work on a full disk. A service's main process is known only later, so the monitor records all exits in a ring until the agent names it, and then only that one. Otherwise a crashed server's many children would overwrite its code.
 - **A stop's times are in that file,** so a restarted agent calls the same function, and sends no second signal. The signal precedes the write: the other order could turn an agent's crash into a timeout. If the agent is late with the survivors' SIGTERM, the deadline moves by as much.
 - **Survivors keep the rest of the timeout,** unlike under systemd's `KillMode=mixed`. Killing them at once gave [a false `lost-write`](bugs/restart-kills-child-during-clean-shutdown.md).
-- **The end of a run runs `stop-command` even for a service that is down.** Its manager may have started it without a record. The cost is that a command such as `kill $(cat pid)` then uses an outdated ID.
+- **The end of a run runs `stop-command` even for a service that is down.** Its manager may have started it without a record. At first that included daemons, whose `kill $(cat pid)` then used an outdated ID. The record now says whether the main process descended from the monitor. Such a daemon has no manager, so it gets no `stop-command` while it is down, and its restart accepts only the ID of a descendant or of the port's owner: its PID file may still have the old ID, which another process may have reused.
 - **A monitor dies of SIGTERM.** If it ignored it, it would record the server's exit in an orderly reboot as unrequested. The agent waits 1 s before it reports a killed monitor, and reports none once it is exiting on a signal itself.
 - **A crash checks for code 137.** Any other code shows that the node exited while the crash was being recorded.
 

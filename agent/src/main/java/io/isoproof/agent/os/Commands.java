@@ -114,10 +114,16 @@ public final class Commands {
     return output;
   }
 
-  /** Starts a database's command with its output in {@code logFile}, which a daemon may inherit. */
-  public static Process startWithLog(List<String> command, Path directory, Path logFile)
+  /**
+   * Starts a database's command with its output in {@code logFile}, which a daemon may inherit.
+   *
+   * @param marker as in {@link ProcessTree}
+   */
+  public static Process startWithLog(List<String> command, Path directory, Path logFile, String marker)
       throws IOException {
-    return new ProcessBuilder(concatenate(SUPERVISED_PREFIX, command))
+    ProcessBuilder builder = new ProcessBuilder(concatenate(SUPERVISED_PREFIX, command));
+    builder.environment().put(ProcessTree.MARKER_VARIABLE, marker);
+    return builder
         .directory(directory.toFile())
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))

@@ -59,6 +59,13 @@ public record ProcessEntry(
     return "%d (%s)".formatted(pid, readText(new File(PROC, pid + "/comm")).orElse("").strip());
   }
 
+  /** Returns this process, its parent, and so on. */
+  public Stream<ProcessEntry> streamAncestry() {
+    return Stream.iterate(
+            Optional.of(this), Optional::isPresent, child -> find(child.orElseThrow().parentPid))
+        .flatMap(Optional::stream);
+  }
+
   public List<String> readArguments() {
     return readText(new File(PROC, pid + "/cmdline")).stream()
         .flatMap(Pattern.compile("\0")::splitAsStream)
@@ -87,6 +94,12 @@ public record ProcessEntry(
       }
     }
     return false;
+  }
+
+  /** Without root, those of another user's process or of a non-dumpable one are not readable. */
+  public boolean hasReadableDescriptors() {
+    return Stream.of(Objects.requireNonNullElse(new File(PROC, pid + "/fd").list(), new String[0]))
+        .anyMatch(descriptor -> !readDescriptorLink(descriptor).isEmpty());
   }
 
   private String readDescriptorLink(String descriptor) {

@@ -139,12 +139,14 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
     launch.setMain(main);
     tree = launch;
     stopCommand = getStopCommand(plan);
+    boolean isService = plan.command() instanceof NodeCommand.Service;
     publishInstance(
         new ProcessInstance(
             main,
             launch.getMonitor(),
             plan.stopSignal(),
-            plan.command() instanceof NodeCommand.Service,
+            isService,
+            isService && launch.isDescendant(main.pid()),
             plan.supervisor(),
             outputOffset),
         onCreated);
@@ -163,9 +165,10 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
     startingTree = launch;
     try {
       launch.awaitCommand(logFile);
+      // Until a daemon has rewritten its PID file, that has an ID which may have been reused.
       return new ProcessIdCommand(
               name, command.processIdCommand(), resolveDirectory(), planner::redactSecrets)
-          .awaitMainProcess(launch);
+          .awaitMainProcess(launch, pid -> !isDaemon() || launch.isDescendant(pid) || portOwners.isOwner(pid));
     } catch (IOException e) {
       boolean isServerMissing =
           !startAborted
@@ -174,13 +177,21 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
               && !portOwners.mayHaveServer(launch);
       launch.kill();
       // A service manager may continue the start without the command.
-      createStop(launch, plan.stopSignal(), command.stopCommand(), false)
+      createStop(launch, plan.stopSignal(), isDaemon() ? List.of() : command.stopCommand(), false)
           .stopNode(getStopTimeout(), () -> {});
       launch.eraseFile();
       throw isServerMissing ? new ServerMissingException(e) : e;
     } finally {
       startingTree = null;
     }
+  }
+
+  /**
+   * Returns whether the latest incarnation was a daemon. Once that is down, no manager can start it,
+   * and a stop command could only signal an outdated process ID.
+   */
+  private boolean isDaemon() {
+    return findInstance().filter(ProcessInstance::daemon).isPresent();
   }
 
   @Override
@@ -270,7 +281,7 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
     return createStop(
             getProcesses(),
             instance.stopSignal(),
-            resolveStopCommand(),
+            isDaemon() && !isAlive() ? List.of() : resolveStopCommand(),
             !instance.service() || isChildOfMonitor)
         .stopNode(timeout, onExitRequested);
   }

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Asserts that the declared main process of a ready node is its server, or its server's supervisor.
@@ -37,15 +36,17 @@ record MainProcessCheck(
 
   private Optional<String> findOtherServer(ProcessEntry main, List<ProcessEntry> servers) {
     if (instance.supervisor()
-        || servers.isEmpty()
-        || servers.stream().anyMatch(main::isSameProcess)) {
+        || servers.stream().anyMatch(main::isSameProcess)
+        || (servers.isEmpty() && !portOwners.hasOtherOwner(main))) {
       return Optional.empty();
     }
     return Optional.of(
-        "port %d is served by process %s, not by the main process %s. %s, or set supervisor: true if the main process manages the server"
+        "port %d is served by %s, not by the main process %s. %s, or set supervisor: true if the main process manages the server"
             .formatted(
                 portOwners.getPort(),
-                servers.getFirst().formatIdAndName(),
+                servers.isEmpty()
+ ? "a process whose descriptors the agent may not read"
+ : "process " + servers.getFirst().formatIdAndName(),
                 main.formatIdAndName(),
                 instance.service()
                     ? "Make pid-command print the server's process ID"
@@ -54,11 +55,7 @@ record MainProcessCheck(
 
   /** A fault on the other node would reach this one too. */
   private Optional<String> findOtherMonitor(ProcessEntry main) {
-    return Stream.iterate(
-            Optional.of(main),
-            Optional::isPresent,
-            child -> ProcessEntry.find(child.orElseThrow().parentPid()))
-        .flatMap(Optional::stream)
+    return main.streamAncestry()
         .filter(ancestor -> !tree.getMonitor().isRoot(ancestor))
         .flatMap(ancestor -> MonitorProcess.findFileName(ancestor, monitorDirectory).stream())
         .findFirst()

@@ -4,7 +4,9 @@ import io.isoproof.agent.monitor.ExitFile.Exit;
 import io.isoproof.agent.monitor.ExitFile.Field;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.Polling;
+import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessSet;
+import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.service.ProcessControl.StopResult;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +43,30 @@ record NodeStop(
 
   StopResult stopNode(Duration timeout, Runnable onExitRequested) throws IOException {
     tree.resume();
-    long deadlineNanos = requestExit(timeout, onExitRequested) + timeout.toNanos();
+    String marker = UUID.randomUUID().toString();
+    try {
+      return awaitStop(requestExit(timeout, onExitRequested, marker) + timeout.toNanos());
+    } finally {
+      killCommandProcesses(marker);
+    }
+  }
+
+  /** Kills the stop command's background processes, such as a timer for its own SIGKILL. */
+  private void killCommandProcesses(String marker) {
+    if (stopCommand.isEmpty()) {
+      return;
+    }
+    // The root has exited, so only the marker identifies the members. All are younger than the agent.
+    long agentStartTicks = ProcessEntry.readCurrent().startTicks();
+    try {
+      ProcessSet.killProcesses(
+          new ProcessTree(-1, agentStartTicks, ProcessTree.CURRENT_BOOT_ID, marker).findMembers());
+    } catch (IOException e) {
+      LOGGER.warn("The stop command in {} left a process: {}", workingDirectory, e.getMessage());
+    }
+  }
+
+  private StopResult awaitStop(long deadlineNanos) throws IOException {
     if (!waitUntil(deadlineNanos, () -> !tree.isMainAlive())) {
       tree.kill();
       return new StopResult(true, OptionalInt.empty());
@@ -80,7 +106,7 @@ record NodeStop(
   }
 
   /** Returns the time of the request. A server may abort on a second one, so it gets only one. */
-  private long requestExit(Duration timeout, Runnable onExitRequested) {
+  private long requestExit(Duration timeout, Runnable onExitRequested, String marker) {
     long earlierNanos = tree.readValue(Field.STOP_REQUEST_NANOS);
     if (earlierNanos != 0) {
       return earlierNanos;
@@ -92,7 +118,7 @@ record NodeStop(
     }
     long requestNanos = System.nanoTime();
     try {
-      Process command = Commands.startWithLog(stopCommand, workingDirectory, logFile);
+      Process command = Commands.startWithLog(stopCommand, workingDirectory, logFile, marker);
       requestNanos = recordTime(Field.STOP_REQUEST_NANOS);
       Commands.awaitCommand(command, logFile, timeout);
     } catch (IOException e) {

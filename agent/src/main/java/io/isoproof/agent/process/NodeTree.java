@@ -142,6 +142,15 @@ final class NodeTree implements ProcessSet {
     return readSnapshot().findExit(pid);
   }
 
+  /** Returns whether process {@code pid} descends from the monitor, or was reaped by it. */
+  boolean isDescendant(long pid) {
+    return ProcessEntry.find(pid).stream()
+            .flatMap(ProcessEntry::streamAncestry)
+            .skip(1)
+            .anyMatch(monitor::isRoot)
+        || findExit(pid).isPresent();
+  }
+
   /** A monitor may still be about to record the exit, unless {@link #kill} has returned. */
   Optional<Exit> findMainExit() {
     return findMain().flatMap(process -> findExit(process.pid()));

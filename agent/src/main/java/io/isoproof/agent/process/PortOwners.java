@@ -36,8 +36,18 @@ final class PortOwners {
     long namespacePid = selectNamespacePid(tree, members);
     ListeningSockets sockets = findPortSockets(namespacePid);
     owners = sockets.selectOwners(members);
+    if (owners.isEmpty()) {
+      // A wrong pid-command can name a process of another network namespace than the server's.
+      owners =
+          members.stream()
+              .filter(member -> member.parentPid() == tree.getMonitor().pid())
+              .filter(child -> child.pid() != namespacePid)
+              .flatMap(child -> findPortSockets(child.pid()).selectOwners(members).stream())
+              .distinct()
+              .toList();
+    }
     hasOwnedPort |= !owners.isEmpty();
-    if (!sockets.linkTargets().isEmpty()) {
+    if (!owners.isEmpty() || !sockets.linkTargets().isEmpty()) {
       return owners;
     }
     List<ProcessEntry> tcpServers =
@@ -45,6 +55,18 @@ final class PortOwners {
     return tcpServers.isEmpty()
         ? ListeningSockets.findUnixSockets(namespacePid).selectOwners(members)
         : tcpServers;
+  }
+
+  /** Returns whether process {@code pid} listens on the port. */
+  boolean isOwner(long pid) {
+    return !findPortSockets(pid).selectOwners(ProcessEntry.find(pid).stream().toList()).isEmpty();
+  }
+
+  /** Returns whether the port is in use, although {@code process} is known not to listen on it. */
+  boolean hasOtherOwner(ProcessEntry process) {
+    return !findPortSockets(process.pid()).linkTargets().isEmpty()
+        && !isOwner(process.pid())
+        && process.hasReadableDescriptors();
   }
 
   private static long selectNamespacePid(NodeTree tree, List<ProcessEntry> members) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -19,8 +20,11 @@ record ProcessIdCommand(
   /** A daemon may write its PID file only after the start command has returned. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** Returns a process that runs, or that the monitor of {@code launch} has reaped. */
-  ProcessTree awaitMainProcess(NodeTree launch) throws IOException {
+  /**
+   * Returns a process that the monitor of {@code launch} has reaped, or one that runs and whose ID
+   * passes {@code isCandidate}.
+   */
+  ProcessTree awaitMainProcess(NodeTree launch, LongPredicate isCandidate) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(command).directory(workingDirectory.toFile());
     StringBuilder output = new StringBuilder();
     Polling.Condition printsKnownPid =
@@ -33,11 +37,11 @@ record ProcessIdCommand(
           }
           long pid =
               output.toString().matches("[0-9]{1,9}") ? Long.parseLong(output.toString()) : 0;
-          return ProcessTree.findTree(pid, "").isPresent() || launch.findExit(pid).isPresent();
+          return (ProcessTree.findTree(pid, "").isPresent() && isCandidate.test(pid)) || launch.findExit(pid).isPresent();
         };
     if (!Polling.waitUntil(TIMEOUT, printsKnownPid)) {
       throw new IOException(
-          "The process ID command of %s printed '%s', which is no running process"
+          "The process ID command of %s printed '%s', which is no running process of the node"
               .formatted(name, redactor.apply(output.toString())));
     }
     return NodeTree.identifyProcess(Long.parseLong(output.toString()));

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param tree identifies the main process
  * @param monitor null unless the process is a node
  * @param service whether a command has named the main process
+ * @param daemon whether a service's main process descends from the monitor, so that no outside
+ *     manager runs it
  * @param supervisor whether the main process manages the server
  * @param outputOffset the length of the process's log before this start
  */
@@ -18,5 +20,6 @@ record ProcessInstance(
     @Nullable ProcessTree monitor,
     Signal stopSignal,
     boolean service,
+    boolean daemon,
     boolean supervisor,
     long outputOffset) {}

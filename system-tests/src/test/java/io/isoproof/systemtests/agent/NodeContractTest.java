@@ -164,6 +164,85 @@ class NodeContractTest {
 
   @ParameterizedTest
   @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void mainProcessInAnotherNetworkNamespaceThanTheServerIsRefused(
+      Environment environment, @TempDir Path directory) throws Exception {
+    Process unrelatedProcess = new ProcessBuilder("sleep", "600").start();
+    try (AgentFixture agent = openRun(environment, directory, 1, Map.of())) {
+      ScriptedNode node = new ScriptedNode(agent, "n1").setCommand("start", "SERVER &");
+      node.setCommand("pid", "echo " + unrelatedProcess.pid()).startNode();
+
+      assertRefusal(() -> agent.markReady("n1"), "(python3)", "(sleep)", "Make pid-command print");
+    } finally {
+      unrelatedProcess.destroyForcibly();
+    }
+  }
+
+  /** A socket in transit has no visible owner, like that of a non-dumpable server without root. */
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void wrapperIsRefusedIfTheOwnerOfThePortIsNotVisible(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = openRun(environment, directory, 1, Map.of())) {
+      String script =
+          """
+          /usr/bin/python3 -c 'import os, socket, time
+          sender, receiver = socket.socketpair()
+          with socket.create_server(("", PORT)) as listener:
+              socket.send_fds(sender, [b"x"], [listener.fileno()])
+          print(os.getpid(), file=open("server.pid", "w"), flush=True)
+          time.sleep(600)'; exit 0"""
+              .replace("PORT", Integer.toString(agent.getNode("n1").port()));
+      new ScriptedNode(agent, "n1").setCommand("start", script).startNode();
+
+      assertRefusal(() -> agent.markReady("n1"), "may not read", "(bash)", "with exec");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void processThatReusesTheIdOfACrashedDaemonIsNeitherAdoptedNorStopped(
+      Environment environment, @TempDir Path directory) throws Exception {
+    Process unrelatedProcess = new ProcessBuilder("sleep", "600").start();
+    String reusedId = Long.toString(unrelatedProcess.pid());
+    try (AgentFixture agent = openRun(environment, directory, 1, Map.of())) {
+      ScriptedNode node = new ScriptedNode(agent, "n1").setServiceCommand("(sleep 1; exec SERVER) &");
+      node.setCommand("stop", "kill $(cat server.pid)").startReadyNode();
+      agent.applyFault(1, new Fault.Crash(N1));
+      Files.writeString(node.resolveFile("server.pid"), reusedId);
+      agent.healFault(1);
+      assertThat(agent.getProcess("n1").pid()).isNotEqualTo(unrelatedProcess.pid());
+
+      agent.applyFault(2, new Fault.Crash(N1));
+      Files.writeString(node.resolveFile("server.pid"), reusedId);
+      node.stopNode();
+      node.setCommand("start", "exit 1");
+      assertThatThrownBy(() -> agent.call(new AgentRequest.StartNode("n1", true)))
+          .hasMessageContaining("exited with code 1");
+      agent.call(new AgentRequest.EndRun(false, false));
+    } finally {
+      unrelatedProcess.destroyForcibly();
+    }
+    assertThat(unrelatedProcess.waitFor()).isEqualTo(Signal.KILL.getExitCode());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void backgroundProcessOfAStopCommandEndsWithTheStop(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = openRun(environment, directory, 1, Map.of())) {
+      ScriptedNode node = new ScriptedNode(agent, "n1").setServiceCommand("SERVER &");
+      node.setCommand("stop", "(sleep 1; kill $(cat server.pid)) & sleep 60 & echo $! > sleep.pid");
+      node.startReadyNode();
+      node.stopNode();
+
+      assertThat(node.listExits()).isEmpty();
+      long pid = Long.parseLong(Files.readString(node.resolveFile("sleep.pid")).strip());
+      assertThat(ProcessEntry.find(pid)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
   void wrapperThatAppearsAfterARestartMakesExitsUnobserved(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = openRun(environment, directory, 1, Map.of())) {
