@@ -119,8 +119,8 @@ public final class Commands {
    *
    * @param marker as in {@link ProcessTree}
    */
-  public static Process startWithLog(List<String> command, Path directory, Path logFile, String marker)
-      throws IOException {
+  public static Process startWithLog(
+      List<String> command, Path directory, Path logFile, String marker) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(concatenate(SUPERVISED_PREFIX, command));
     builder.environment().put(ProcessTree.MARKER_VARIABLE, marker);
     return builder

@@ -34,7 +34,8 @@ final class HarnessProcess extends LinuxProcess {
     ChildProcess started = new ChildProcess(planner.planLaunch(request), logFile, lineConsumer);
     try {
       publishInstance(
-          new ProcessInstance(started.getTree(), null, Signal.TERM, false, false, false, outputOffset),
+          new ProcessInstance(
+              started.getTree(), null, Signal.TERM, false, false, false, outputOffset),
           onCreated);
       started.releaseBarrier();
     } catch (IOException e) {

@@ -168,7 +168,8 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
       // Until a daemon has rewritten its PID file, that has an ID which may have been reused.
       return new ProcessIdCommand(
               name, command.processIdCommand(), resolveDirectory(), planner::redactSecrets)
-          .awaitMainProcess(launch, pid -> !isDaemon() || launch.isDescendant(pid) || portOwners.isOwner(pid));
+          .awaitMainProcess(
+              launch, pid -> !isDaemon() || launch.isDescendant(pid) || portOwners.isOwner(pid));
     } catch (IOException e) {
       boolean isServerMissing =
           !startAborted
@@ -187,8 +188,8 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   }
 
   /**
-   * Returns whether the latest incarnation was a daemon. Once that is down, no manager can start it,
-   * and a stop command could only signal an outdated process ID.
+   * Returns whether the latest incarnation was a daemon. Once that is down, no manager can start
+   * it, and a stop command could only signal an outdated process ID.
    */
   private boolean isDaemon() {
     return findInstance().filter(ProcessInstance::daemon).isPresent();

@@ -45,8 +45,8 @@ record MainProcessCheck(
             .formatted(
                 portOwners.getPort(),
                 servers.isEmpty()
- ? "a process whose descriptors the agent may not read"
- : "process " + servers.getFirst().formatIdAndName(),
+                    ? "a process whose descriptors the agent may not read"
+                    : "process " + servers.getFirst().formatIdAndName(),
                 main.formatIdAndName(),
                 instance.service()
                     ? "Make pid-command print the server's process ID"

@@ -56,7 +56,8 @@ record NodeStop(
     if (stopCommand.isEmpty()) {
       return;
     }
-    // The root has exited, so only the marker identifies the members. All are younger than the agent.
+    // The root has exited, so only the marker identifies the members. All are younger than the
+    // agent.
     long agentStartTicks = ProcessEntry.readCurrent().startTicks();
     try {
       ProcessSet.killProcesses(

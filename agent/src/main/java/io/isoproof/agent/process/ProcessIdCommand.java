@@ -37,7 +37,8 @@ record ProcessIdCommand(
           }
           long pid =
               output.toString().matches("[0-9]{1,9}") ? Long.parseLong(output.toString()) : 0;
-          return (ProcessTree.findTree(pid, "").isPresent() && isCandidate.test(pid)) || launch.findExit(pid).isPresent();
+          return (ProcessTree.findTree(pid, "").isPresent() && isCandidate.test(pid))
+              || launch.findExit(pid).isPresent();
         };
     if (!Polling.waitUntil(TIMEOUT, printsKnownPid)) {
       throw new IOException(

@@ -205,7 +205,8 @@ class NodeContractTest {
     Process unrelatedProcess = new ProcessBuilder("sleep", "600").start();
     String reusedId = Long.toString(unrelatedProcess.pid());
     try (AgentFixture agent = openRun(environment, directory, 1, Map.of())) {
-      ScriptedNode node = new ScriptedNode(agent, "n1").setServiceCommand("(sleep 1; exec SERVER) &");
+      ScriptedNode node =
+          new ScriptedNode(agent, "n1").setServiceCommand("(sleep 1; exec SERVER) &");
       node.setCommand("stop", "kill $(cat server.pid)").startReadyNode();
       agent.applyFault(1, new Fault.Crash(N1));
       Files.writeString(node.resolveFile("server.pid"), reusedId);

@@ -3,6 +3,7 @@ package io.isoproof.databases.external;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
@@ -15,7 +16,8 @@ final class ExitRules {
   static final String NORMAL_EXIT_PATTERN = "normal-exit-pattern";
   static final String CRASH_LOG_PATTERN = "crash-log-pattern";
 
-  private static final int SIGSEGV_EXIT_CODE = 139;
+  /** Those of SIGILL, SIGBUS, SIGFPE and SIGSEGV. */
+  private static final Set<Integer> PROGRAM_ERROR_EXIT_CODES = Set.of(132, 135, 136, 139);
 
   /**
    * Each reports a program error that has happened. A signal's name alone does not, because servers
@@ -38,7 +40,7 @@ final class ExitRules {
   static boolean isNormalExit(Map<String, String> options, int exitCode, String output) {
     List<Integer> codes = parseNormalExitCodes(options);
     Optional<Pattern> pattern = parsePattern(options, NORMAL_EXIT_PATTERN);
-    return exitCode != SIGSEGV_EXIT_CODE
+    return !PROGRAM_ERROR_EXIT_CODES.contains(exitCode)
         && (codes.isEmpty() ? pattern.isPresent() : codes.contains(exitCode))
         && pattern.map(value -> value.matcher(output).find()).orElse(true);
   }
@@ -67,10 +69,12 @@ final class ExitRules {
               .formatted(NORMAL_EXIT_CODES, text));
     }
     List<Integer> codes = words.stream().map(Integer::valueOf).toList();
-    if (codes.contains(SIGSEGV_EXIT_CODE)) {
+    Optional<Integer> errorCode =
+        codes.stream().filter(PROGRAM_ERROR_EXIT_CODES::contains).findFirst();
+    if (errorCode.isPresent()) {
       throw new IllegalArgumentException(
-          "option '%s' is '%s', but SIGSEGV is never a normal exit. Remove %d, or set 'health.node-exits: false' to check no exits"
-              .formatted(NORMAL_EXIT_CODES, text, SIGSEGV_EXIT_CODE));
+          "option '%s' is '%s', but SIGSEGV, SIGBUS, SIGILL and SIGFPE are never normal exits. Remove %d, or set 'health.node-exits: false' to check no exits"
+              .formatted(NORMAL_EXIT_CODES, text, errorCode.get()));
     }
     return codes;
   }

@@ -21,6 +21,7 @@ class ExitRulesTest {
           ''    | ^no quorum$ | 1   | true
           ''    | ^no quorum$ | -1  | true
           ''    | ^no quorum$ | 134 | true
+          ''    | ^no quorum$ | 135 | false
           ''    | ^no quorum$ | 139 | false
           ''    | no leader   | 1   | false
           1     | no quorum   | 1   | true

@@ -273,6 +273,7 @@ class ExternalPluginTest {
     "normal-exit-pattern, (",
     "normal-exit-pattern, .*",
     "normal-exit-codes, 1 139",
+    "normal-exit-codes, 135",
     "normal-exit-codes, -11",
     "normal-exit-codes, 256",
     "stop-signal, SEGV",
