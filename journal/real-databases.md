@@ -46,7 +46,7 @@ A [public report](https://hackorum.dev/topics/139733) describes such write skews
 
 ## Five Galera nodes
 
-- **Nodes that join at once can wedge.** In one of seven starts, the cluster never formed. n5 had asked for the write sets up to 2, three more nodes joined as number 3, and its snapshot was taken after that, so its cache lacked number 3. As the donor of n3 and n4 it then sent nothing. Both logged "node restart required", and kept running. Naming the first node in `wsrep_sst_donor` was rejected, because the setting would also govern every later transfer of that process. New nodes now join one at a time.
+- **Nodes that join at once can wedge.** In one of eight starts, the cluster never formed. n5 had asked for the write sets up to 2, three more nodes joined as number 3, and its snapshot was taken after that, so its cache lacked number 3. As the donor of n3 and n4 it then sent nothing. Both logged "node restart required", and kept running. Naming the first node in `wsrep_sst_donor` was rejected, because the setting would also govern every later transfer of that process. New nodes now join one at a time.
 - **Two crashes 1 s apart cost the primary component**, although three of five nodes kept running: the second came while the others installed the view without the first, and each survivor ended in a view of its own. Under further crashes, a starting node then exited with "failed to form singleton view", which is now a normal exit. That exit also deletes its `gvwstate.dat`, so the cluster needs a manual bootstrap, and the run is `unknown`.
 
 ## Patroni
