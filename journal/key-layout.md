@@ -64,3 +64,9 @@ with about ten million live keys and 200 million transactions. Its digests there
 | Ten clusters, 1,000 workers, 700,000 keys | 28, on a fleet | 1,540; 1,114 with the rotation |
 
 The price is keys of twelve digits in proofs. Markers already needed 40 bits, and the keys of 8,192 clusters stay below 2^53.
+
+## Cost to the history and the checker
+
+`bin/benchmark check --transactions 20m` generates the same transactions under both numberings. The history grows by 0.75%, from
+285.8 to 288.0 MB. One checker build with four threads took 21.5 and 19.9 s of CPU for the old numbers, and 20.7 and 21.6 s for the
+lanes, alternately on a busy machine. Its maps and partitions hash the keys.

@@ -61,7 +61,8 @@ checker's delay of several seconds. Up to three of these runs shared 32 cores.
 | MariaDB, lost update | 32 | 10.2 to 12.3, after 17,000 to 25,000 transactions | `hot`, `standard` |
 | The same with the former default, alone on the machine | 32 | 8.1 to 9.9, after 84,000 to 114,000 | |
 
-The MongoDB runs shared a machine with a load of 50 to 500, so they only indicate the order. Seeds are 1 to 5.
+The MongoDB runs shared a machine with a load of 50 to 500, so they only indicate the order. Seeds are 1 to 5. The machine ran out
+of memory during the second version's fifth runs: `mongodb-weak` then ended `unknown` after 12 transactions, and is left out.
 
 | Bug | `standard` alone | First version | Second |
 |---|---|---|---|

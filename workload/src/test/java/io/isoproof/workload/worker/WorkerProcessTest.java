@@ -330,18 +330,26 @@ class WorkerProcessTest {
   }
 
   @Test
-void keysOfAShapeRetireOnlyInItsOwnTurns() throws Exception {
-  Map<Integer, Long> countsByKeySpace = new ConcurrentHashMap<>();
-  plugin.interceptor = transaction -> countsByKeySpace.merge(KeyRanges.findKeySpace(transaction.getOperations().getFirst().key()), 1L, Long::sum);
-  startWorkload(new WorkloadOptions(List.of(FixedShape.HOT, FixedShape.OBSERVER), 0, 2_000), 1);
-  waitUntil(() -> countsByKeySpace.size() == 2);
-  exitProcess();
+  void keysOfAShapeRetireOnlyInItsOwnTurns() throws Exception {
+    Map<Integer, Long> countsByKeySpace = new ConcurrentHashMap<>();
+    plugin.interceptor =
+        transaction ->
+            countsByKeySpace.merge(
+                KeyRanges.findKeySpace(transaction.getOperations().getFirst().key()),
+                1L,
+                Long::sum);
+    startWorkload(new WorkloadOptions(List.of(FixedShape.HOT, FixedShape.OBSERVER), 0, 2_000), 1);
+    waitUntil(() -> countsByKeySpace.size() == 2);
+    exitProcess();
 
-  // At the end, each worker may cancel one invocation.
-  countsByKeySpace.forEach((index, count) -> assertThat(writer.counts.getTotal(index)).isBetween(count, count + WORKER_COUNT));
-}
+    // At the end, each worker may cancel one invocation.
+    countsByKeySpace.forEach(
+        (index, count) ->
+            assertThat(writer.counts.getTotal(index)).isBetween(count, count + WORKER_COUNT));
+  }
 
-@Test void keepsAppendingWhenKeysRetireFasterThanTransactionsRun() throws Exception {
+  @Test
+  void keepsAppendingWhenKeysRetireFasterThanTransactionsRun() throws Exception {
     AtomicLong readOnlyCount = new AtomicLong();
     plugin.interceptor = transaction -> readOnlyCount.addAndGet(transaction.isReadOnly() ? 1 : 0);
     startWorkload(
