@@ -44,14 +44,36 @@ A dedicated 32-core machine, old and new alternately, three rounds. The old vers
 **The target, at most 1 s more for a night in which most transactions are in cycles, is missed**, already at 20 million. No night was measured.
 
 The design assumed that few pages change after the workload. In the broken database, where 9 of 10 transactions add a pair with a real-time
-edge, a replay of 3 million showed that all 184 pages change at the seal, by about 2,000 edges each. Each is then counted again in full, at about
-9 ms for its pairs and 2 ms for longer cycles, on a loaded machine.
+edge, a replay of 3 million showed that all 184 pages change between the end of the workload and the seal, by about 2,000 edges each. Each is then counted again in full.
 
 The first version also counted after each search of the sweep. That took 15 to 17 s of CPU in the sweep instead of 5 to 6 s, and up to 6 s for the list of
 incomplete keys. Counting now pauses from the end of the workload until the seal, which removed both.
 
+## Making a page's count cheaper
+
+A Java Flight Recorder profile of the live checker after the seal (20 million, `--isolation broken`, 4 cores of the dedicated machine) had 1,533 samples:
+1,053 in `PairCounter`, 184 in `LongCycleCounter`, 83 in the proofs, and none in the search, which had kept up with the sweep.
+Most of the pairs' time went to rows of other pages, because a stale reader is often many pages after the writer that it missed.
+
+| Change | Result |
+|---|---|
+| Unpack the page's offsets and times, and sort the sources in the page by counting | `PairCounter`: 1,053 to 758 samples. Replaced: sources in other pages kept the slow path |
+| Unpack only the times. Decide the order with another page from its least and greatest times, sort all sources by radix, and prefetch their edges in batches | Measured together with the next row |
+| Reuse the sorted real-time sources for all cycles from one root | Building them was 115 of the 184 samples |
+
+The last two together, against `6e4c6ee`, in three alternating rounds. The counts of the 20 million are identical.
+
+| Command | Before | After |
+|---|---|---|
+| `bin/benchmark live --transactions 20m --workload-seconds 5 --isolation broken --launcher 'taskset -c 0-3 bin/isoproof'`: the verdict | 6.81, 5.42, 5.38 s; 24.9, 20.0, 20.0 s of CPU | 4.04, 4.00, 5.09 s; 14.4, 14.6, 18.6 s |
+| `bin/benchmark check --transactions 60m --scenario broken-database --check-options '--memory 8g'` | 11.26, 8.47, 8.49 s | 8.69, 8.43, 8.87 s: no gain |
+
+**The target is still missed.** A night has 22,000 pages, so 1 s on 4 cores allows 0.18 ms for each, or 90 ns for each changed edge.
+
 ## What remains
 
 - Counting only the pairs whose edges have changed. A page's build knows them, but the old kinds of a pair need the number of copies of each
-  edge, a retimed page needs a full count, and the search for longer cycles would still run again.
+  edge, a retimed page needs a full count, and the search for longer cycles would still run again. At several cache misses for each changed edge, that alone is unlikely to meet the target.
+- Reporting the verdict before the counts of cycles, on which it does not depend.
+- The cold check under snapshot isolation has not been profiled.
 - Lost appends in blocks that had no earlier anomaly each cost a decoding of that block's nodes after the seal.

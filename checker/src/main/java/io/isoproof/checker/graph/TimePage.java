@@ -18,6 +18,7 @@ public record TimePage(
     PackedColumn ends,
     PackedColumn okMasks,
     PackedColumn suffixMinEnds,
+    long minStart,
     long maxStart,
     boolean hasInversion) {
   public static final int GROUP_SIZE = Long.SIZE;
@@ -28,6 +29,7 @@ public record TimePage(
           PackedColumn.EMPTY,
           PackedColumn.EMPTY,
           PackedColumn.EMPTY,
+          Timing.NO_START,
           Timing.NO_START,
           false);
 

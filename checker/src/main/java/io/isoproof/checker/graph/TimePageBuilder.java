@@ -16,6 +16,7 @@ public final class TimePageBuilder {
   private long[] suffixMinEnds = LongArrays.EMPTY_ARRAY;
   private long[] narrowEnds = LongArrays.EMPTY_ARRAY;
   private long minLaterEnd;
+  private long minStart;
   private long maxStart;
   private boolean hasInversion;
 
@@ -29,6 +30,7 @@ public final class TimePageBuilder {
     suffixMinEnds = LongArrays.grow(suffixMinEnds, groupCount, 0);
     narrowEnds = LongArrays.grow(narrowEnds, rowCount, 0);
     minLaterEnd = Timing.NO_END;
+    minStart = Long.MAX_VALUE;
     maxStart = Timing.NO_START;
     hasInversion = false;
     for (int group = groupCount - 1; group >= 0; group--) {
@@ -41,6 +43,7 @@ public final class TimePageBuilder {
         columnWriter.writeColumn(narrowEnds, rowCount),
         columnWriter.writeColumn(okMasks, groupCount),
         columnWriter.writeColumn(suffixMinEnds, groupCount),
+        minStart,
         maxStart,
         hasInversion);
   }
@@ -57,6 +60,7 @@ public final class TimePageBuilder {
       // negation and is negative, and NOT_OK - 1 is NO_END.
       long notOk = (ends[row] & -ends[row]) >> 63;
       hasInversion |= minLaterEnd < starts[row];
+      minStart = Math.min(minStart, starts[row]);
       maxStart = Math.max(maxStart, starts[row]);
       minLaterEnd = Math.min(minLaterEnd, ends[row] + notOk);
       narrowEnds[row] = (ends[row] & ~notOk) | (minLaterEnd & notOk);

@@ -74,7 +74,8 @@ public final class CycleCounter {
     usesRealtime = automata.stream().anyMatch(CycleAutomaton::usesRealtime);
     int minRootLevel = automata.stream().mapToInt(CycleAutomaton::getMinRootLevel).min().orElse(0);
     classifier = new CycleClassifier(types);
-    pairCounters = new WorkerLocal<>(pool, () -> new PairCounter(graph, classifier, minRootLevel));
+    pairCounters =
+        new WorkerLocal<>(pool, () -> new PairCounter(graph, timeline, classifier, minRootLevel));
     allocator = new BumpAllocator(storage.workListPool());
   }
 

@@ -1,9 +1,11 @@
 package io.isoproof.checker.search;
 
+import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.EdgeSink;
 import io.isoproof.checker.graph.Timeline;
+import java.util.List;
 
 /**
  * The edges between transactions, without auxiliary vertices, for the counts of one page.
@@ -18,22 +20,27 @@ record DirectEdges(
   /** Passes the stored edges into {@code rank} to {@code sink}, in an unspecified order. */
   void visitStoredEdges(long rank, EdgeSink sink) {
     footprint.includePage(graph.getPageIndex(rank));
-    graph.visitPredecessors(
-        rank,
-        (source, target, kind) -> {
-          if (graph.isAuxiliary(source)) {
-            visitReaders(source, target, sink);
-          } else {
-            sink.acceptEdge(source, target, kind);
-          }
-        });
+    // This loop is too hot for a second sink that would filter DependencyGraph.visitPredecessors.
+    List<Adjacency> parts = graph.getPage(graph.getPageIndex(rank)).getParts();
+    for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
+      Adjacency part = parts.get(partIndex);
+      int end = part.getFirstEdge(graph.getRow(rank) + 1);
+      for (int index = part.getFirstEdge(graph.getRow(rank)); index < end; index++) {
+        long edge = part.edges().get(index);
+        long source = Adjacency.getSource(edge, rank);
+        if (graph.isAuxiliary(source)) {
+          visitReaders(source, rank, sink);
+        } else {
+          sink.acceptEdge(source, rank, Adjacency.getKind(edge));
+        }
+      }
+    }
   }
 
   /** Returns the bit of {@link EdgeKind#REALTIME} if the two are in that order, or else 0. */
-  int getRealtimeBit(long earlier, long later) {
+  private int getRealtimeBit(long earlier, long later) {
     return usesRealtime
             && timeline.hasEnd(earlier)
-            && timeline.getEnd(earlier) < timeline.getPage(graph.getPageIndex(later)).maxStart()
             && timeline.getEnd(earlier) < timeline.getStart(later)
         ? 1 << EdgeKind.REALTIME
         : 0;

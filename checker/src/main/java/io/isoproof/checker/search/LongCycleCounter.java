@@ -8,6 +8,7 @@ import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts some of the cycles of more than two transactions that one page owns. They share no
@@ -29,6 +30,9 @@ final class LongCycleCounter {
   private final BreadthFirstSearch breadthFirst = new BreadthFirstSearch();
   private long remainingVisits;
 
+  /** The last search's subgraph. The depth-first search reports many cycles from one root. */
+  private @Nullable RankedSubgraph subgraph;
+
   LongCycleCounter(
       TimelineUnion timelines,
       CycleClassifier classifier,
@@ -46,6 +50,7 @@ final class LongCycleCounter {
   /** Counts cycles of {@code type} and of the types that it includes. */
   void countPage(int pageIndex, AnomalyType type, DepthFirstSearch depthFirst) {
     remainingVisits = VISITS_PER_PAGE;
+    subgraph = null;
     depthFirst.searchPages(
         CycleTypes.getSearchedType(type),
         IntList.of(pageIndex),
@@ -65,8 +70,10 @@ final class LongCycleCounter {
         .footprint()
         .includePage(
             Math.min(graph.getPageIndex(Math.max(root, maxRank)), graph.getPageCount() - 1));
-    BreadthFirstSearch.PredecessorSource source =
-        RankedSubgraph.create(graph, timelines, root, maxRank).createSource();
+    if (subgraph == null || subgraph.minRank() != root) {
+      subgraph = RankedSubgraph.create(graph, timelines, root, maxRank);
+    }
+    BreadthFirstSearch.PredecessorSource source = subgraph.createSource();
     LongList vertices =
         breadthFirst.findCycle(
             (_, target, predecessors) -> {

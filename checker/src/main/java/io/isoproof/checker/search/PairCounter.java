@@ -1,19 +1,20 @@
 package io.isoproof.checker.search;
 
 import io.isoproof.checker.count.AnomalyHistograms;
+import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.EdgeSink;
 import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.RootLevel;
 import io.isoproof.checker.graph.SparseRankSet;
+import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.search.CycleClassifier.Classification;
 import io.isoproof.checker.storage.PackedColumn;
+import io.isoproof.checker.storage.Prefetcher;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -22,11 +23,9 @@ import java.util.Optional;
  * page of the other transaction counts it. One thread owns an instance.
  */
 final class PairCounter {
-  // A candidate is an edge into the page. It packs the source, the target's row and the kind.
-  private static final int ROW_SHIFT = EdgeKind.BITS;
-  private static final int SOURCE_SHIFT = ROW_SHIFT + Character.SIZE;
-
   private static final int KIND_COUNT = 1 << EdgeKind.BITS;
+  private static final int REALTIME_BIT = 1 << EdgeKind.REALTIME;
+  private static final int PREFETCH_BATCH_SIZE = 64;
 
   private final DependencyGraph graph;
   private final CycleClassifier classifier;
@@ -38,22 +37,29 @@ final class PairCounter {
   private final int[] reverseKinds;
 
   private final IntArrayList reverseRows = new IntArrayList();
+  private final PageIntervals intervals;
+  private final int[] firstEdges = new int[PREFETCH_BATCH_SIZE];
+  private final Prefetcher prefetcher = new Prefetcher();
 
-  PairCounter(DependencyGraph graph, CycleClassifier classifier, int minRootLevel) {
+  PairCounter(
+      DependencyGraph graph, Timeline timeline, CycleClassifier classifier, int minRootLevel) {
     this.graph = graph;
     this.classifier = classifier;
     this.minRootLevel = minRootLevel;
     reverseKinds = new int[graph.getPageSize()];
+    intervals = new PageIntervals(graph, timeline);
   }
 
   /** Adds the pairs to {@code histograms}, and their transactions to {@code countedRanks}. */
   void countPage(
       int pageIndex, DirectEdges edges, AnomalyHistograms histograms, SparseRankSet countedRanks) {
     GraphPage page = graph.getPage(pageIndex);
-    LongArrayList candidates = selectCandidates(page, edges);
+    if (edges.usesRealtime()) {
+      intervals.unpackPage(pageIndex);
+    }
+    PairCandidates candidates = selectCandidates(page, edges);
     // In this order, each source's predecessors are read once, however many targets it has.
-    long[] sorted = candidates.elements();
-    Arrays.sort(sorted, 0, candidates.size());
+    candidates.sortEdges();
     EdgeSink reverseEdgeSink =
         (predecessor, _, kind) -> {
           if (graph.getPageIndex(predecessor) == pageIndex) {
@@ -61,34 +67,56 @@ final class PairCounter {
             reverseRows.add(graph.getRow(predecessor));
           }
         };
-    for (int index = 0; index < candidates.size(); ) {
-      long source = sorted[index] >>> SOURCE_SHIFT;
-      edges.visitStoredEdges(source, reverseEdgeSink);
-      while (index < candidates.size() && sorted[index] >>> SOURCE_SHIFT == source) {
-        long pair = sorted[index] >>> ROW_SHIFT;
-        int kinds = 0;
-        for (; index < candidates.size() && sorted[index] >>> ROW_SHIFT == pair; index++) {
-          kinds |= 1 << (int) (sorted[index] & EdgeKind.MASK);
+    int kinds = 0;
+    for (int index = 0; index < candidates.size(); index++) {
+      if (index % PREFETCH_BATCH_SIZE == 0) {
+        prefetchSources(candidates, index);
+      }
+      long source = candidates.getSource(index);
+      if (index == 0 || source != candidates.getSource(index - 1)) {
+        while (!reverseRows.isEmpty()) {
+          reverseKinds[reverseRows.popInt()] = 0;
         }
-        long target = page.getBaseVertex() + (char) pair;
+        edges.visitStoredEdges(source, reverseEdgeSink);
+      }
+      kinds |= 1 << candidates.getKind(index);
+      if (!candidates.hasNextParallelEdge(index)) {
+        long target = page.getBaseVertex() + candidates.getTargetRow(index);
         if (countPair(source, target, kinds, edges, histograms)) {
           countedRanks.add(source);
           countedRanks.add(target);
         }
-      }
-      while (!reverseRows.isEmpty()) {
-        reverseKinds[reverseRows.popInt()] = 0;
+        kinds = 0;
       }
     }
   }
 
-  private LongArrayList selectCandidates(GraphPage page, DirectEdges edges) {
-    LongArrayList candidates = new LongArrayList();
+  /** Reads the edges of a batch of sources in independent loads, whose cache misses overlap. */
+  private void prefetchSources(PairCandidates candidates, int firstIndex) {
+    int count = Math.min(PREFETCH_BATCH_SIZE, candidates.size() - firstIndex);
+    for (int index = 0; index < count; index++) {
+      long source = candidates.getSource(firstIndex + index);
+      firstEdges[index] = getAdjacency(source).getFirstEdge(graph.getRow(source));
+    }
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      PackedColumn column = getAdjacency(candidates.getSource(firstIndex + index)).edges();
+      sum += firstEdges[index] < column.size() ? column.get(firstEdges[index]) : 0;
+    }
+    prefetcher.consumeSum(sum);
+  }
+
+  private Adjacency getAdjacency(long rank) {
+    return graph.getPage(graph.getPageIndex(rank)).getAdjacency();
+  }
+
+  private PairCandidates selectCandidates(GraphPage page, DirectEdges edges) {
+    PairCandidates candidates = new PairCandidates(graph.getPageSize());
     EdgeSink selector =
         (source, target, kind) -> {
-          if (edges.ownsPair(target, source) || edges.getRealtimeBit(target, source) != 0) {
-            candidates.add(
-                source << SOURCE_SHIFT | (long) graph.getRow(target) << ROW_SHIFT | kind);
+          if (edges.ownsPair(target, source)
+              || (edges.usesRealtime() && intervals.endsBefore(target, source))) {
+            candidates.addEdge(source, graph.getRow(target), kind);
           }
         };
     long endRank =
@@ -114,11 +142,15 @@ final class PairCounter {
   private boolean countPair(
       long source, long target, int storedKinds, DirectEdges edges, AnomalyHistograms histograms) {
     int storedReverseKinds = reverseKinds[graph.getRow(target)];
-    int backwardKinds = storedReverseKinds | edges.getRealtimeBit(target, source);
+    int backwardKinds =
+        storedReverseKinds
+            | (edges.usesRealtime() && intervals.endsBefore(target, source) ? REALTIME_BIT : 0);
     if (backwardKinds == 0 || (storedReverseKinds != 0 && !edges.ownsPair(target, source))) {
       return false;
     }
-    int forwardKinds = storedKinds | edges.getRealtimeBit(source, target);
+    int forwardKinds =
+        storedKinds
+            | (edges.usesRealtime() && intervals.startsAfter(target, source) ? REALTIME_BIT : 0);
     boolean isCertain = !edges.isIndeterminate(source) && !edges.isIndeterminate(target);
     Optional<Classification> classification =
         classifications.computeIfAbsent(
