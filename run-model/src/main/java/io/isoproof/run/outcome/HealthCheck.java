@@ -23,7 +23,9 @@ public record HealthCheck(String name, Status status, String detail) {
   public enum Status {
     PASSED,
     FAILED,
-    /** Nothing failed, and evidence is missing only for nodes that are exempt. */
+    /**
+     * Nothing failed, and evidence is missing only for exempt nodes or cannot change the outcome.
+     */
     PARTLY_CHECKED,
     /** The evidence for a pass is missing, so the run's verdict is unknown. */
     NOT_CHECKED,

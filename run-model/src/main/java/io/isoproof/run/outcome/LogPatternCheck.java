@@ -43,10 +43,14 @@ final class LogPatternCheck {
     log.getLogMatches().stream()
         .filter(match -> match.crash() == crash)
         .forEach(match -> evidence.addNodeText(Status.FAILED, match.node(), ": " + match.line()));
+    // After a failure of log-patterns, a crash report in the unread lines cannot change the
+    // outcome.
+    boolean hasLogPatternMatch = log.getLogMatches().stream().anyMatch(match -> !match.crash());
+    Status unreadStatus = crash && hasLogPatternMatch ? Status.PARTLY_CHECKED : Status.NOT_CHECKED;
     log.findLogsRead()
         .filter(read -> !crash || read.hasCrashPatterns())
         .<Map<String, String>>map(LogsRead::problemsByNode)
         .orElse(Map.of())
-        .forEach((node, problem) -> evidence.addNodeText(Status.NOT_CHECKED, node, ": " + problem));
+        .forEach((node, problem) -> evidence.addNodeText(unreadStatus, node, ": " + problem));
   }
 }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.LogMatched;
+import io.isoproof.run.log.LogsRead;
 import io.isoproof.run.log.MachineRecord;
 import io.isoproof.run.log.MachineRecord.LostMachine;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeState;
 import io.isoproof.run.outcome.HealthCheck.Status;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class NodeExitCheckTest {
@@ -37,6 +40,16 @@ class NodeExitCheckTest {
                     createChange(NodeState.STOPPED, 2L, false))
                 .status())
         .isEqualTo(Status.PASSED);
+  }
+
+  @Test
+  void unreadLogLinesMakeTheRunUnknownUnlessALogPatternHasMatched() {
+    var read = new LogsRead(0, true, 0, 0L, List.of(), new TreeMap<>(Map.of("n1", "truncated")));
+
+    assertThat(evaluateCheck(read).status()).isEqualTo(Status.NOT_CHECKED);
+    HealthCheck check = evaluateCheck(new LogMatched(0, "n2", false, "PANIC"), read);
+    assertThat(check.status()).isEqualTo(Status.PARTLY_CHECKED);
+    assertThat(check.detail()).contains("n1: truncated");
   }
 
   @Test
