@@ -19,6 +19,8 @@ Each file has one decision: the problem, the options with their figures, and wha
 
 ## Workload and final sweep
 
+- [Key layout](key-layout.md)
+- [Workload shapes](workload-shapes.md)
 - [Lookahead against waiting for each invocation](lookahead.md)
 - [Worker threads: a lock convoy and too many wake-ups](worker-threads.md)
 - [Telling a stale sweep from a lost write](final-sweep.md)
@@ -38,6 +40,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Many live keys, and histories without final reads](key-ordered-batches.md)
 - [Proving cycles that span a history](long-cycles.md)
 - [What a read proves under read-uncommitted](dirty-reads.md)
+- [Counting anomalies, and a verdict for each cluster](anomaly-counts.md)
 - [The check's memory limit](memory-limit.md)
 - [Start-up time of `check`](check-start-up.md)
 - [From the end of the sweep to the verdict](live-check.md)
@@ -49,8 +52,8 @@ Each file has one decision: the problem, the options with their figures, and wha
 
 ## Processes and faults
 
-- [Finding and signalling process trees](process-supervision.md)
-- [Stopping a server under a wrapper](stop-rule.md)
+- [A node's processes: declared, and under a subreaper](process-supervision.md)
+- [Stopping a server under a wrapper (replaced)](stop-rule.md)
 - [Following logs](log-following.md)
 - [The fault log](fault-log.md)
 - [Applying a fault on time](fault-lateness.md)
@@ -93,6 +96,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Reference store: old and empty disks](reference-recovery.md)
 - [Reference store: a thousand client processes](reference-many-clients.md)
 - [Reference store: one-core nodes and many client processes](reference-one-core.md)
+- [Credentials of the nodes that a run starts](run-credentials.md)
 
 ## Testing and measuring
 

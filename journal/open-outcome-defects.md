@@ -20,6 +20,8 @@ The README's [known issues](../README.md#known-issues) are the open bugs. Each h
 | A repeated confirming append hides a loss from the sweep | Real, and fixed. The checker had proven the loss in each case | `RevealedAppendScenarioTest.lostAppendIsConfirmedIfTheConfirmingTaskRepeatsAnAttempt` |
 | `fetch` counts a moved recorder's old location | Real, and fixed | `DamagedHistoryTest.copyOfAReplacedRecorderDoesNotCountTowardTheMajority` |
 | `heal` does not seal an invalid run | Real in local runs, and fixed | `HarnessFailureTest.healSealsAnInvalidRunThatEndedWithoutItsRecorders` |
+| A killed worker's unrecorded commits cover a window that they miss | Gone with [the second source of coverage](run-coverage.md), except in stored runs | `CheckOutcomeTest.windowAfterTheLastCommitDoesNotCount` |
+| `max-outage` fails if three of four client programs start slowly | Real, and fixed: the marker's append took the only fast program | `ProgramPoolTest` |
 | A fault was skipped under failures of two recorders | Its seed was not recorded. No skip in a grid of 568 such outages, and no unexplained one in 4,000 directed schedules | `RecorderOutageScenarioTest` |
 | `RelayFailureTest` timed out at a load average of 160 | Not reproduced at about 150. By reading, a writer keeps the slow direct route while no relay answers within 120 ms, which costs only time | |
 
@@ -64,7 +66,7 @@ Every batch of fresh seeds under the stricter oracle:
 | 9a3373b5 | 28,200 | 2 |
 | Single fixes between 5471d12c and 16e3b10b, in batches of 700 to 5,000 | About 21,000 | 0 |
 
-Each diagnosed violation led to a fix of the product, the oracle or a document, or to a known issue. The oracle still reports seed 4857817, whose result is as documented.
+Each diagnosed violation led to a fix of the product, the oracle or a document, or to a known issue.
 
 ## Weak checks
 
