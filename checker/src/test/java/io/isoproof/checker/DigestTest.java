@@ -162,13 +162,18 @@ class DigestTest {
   @Test
   void rangesPartitionTheKeysOfEachCluster() {
     long clusterKey = 3 * KeyRanges.KEYS_PER_CLUSTER;
-    int rangeCount = KeyRanges.findRange(KeyRanges.KEYS_PER_CLUSTER - 1) + 1;
-    for (int range = 0; range < rangeCount; range++) {
-      long firstKey = clusterKey + KeyRanges.getFirstKey(range);
-      assertThat(KeyRanges.findRange(firstKey)).isEqualTo(range);
-      assertThat(KeyRanges.findFirstKey(clusterKey + KeyRanges.getLastKey(range)))
-          .isEqualTo(firstKey);
+    // The lanes have 215 million ranges of equal width, so only those near their ends are visited.
+    long firstSkippedKey = KeyRanges.getFirstKeyOfKeySpace(0) + 1_000_000;
+    long lastSkippedKey = KeyRanges.findFirstKey((960L << 30) - 1_000_000) - 1;
+    long key = 0;
+    while (key < KeyRanges.KEYS_PER_CLUSTER) {
+      int range = KeyRanges.findRange(clusterKey + key);
+      long lastKey = KeyRanges.getLastKey(range);
+      assertThat(KeyRanges.getFirstKey(range)).isEqualTo(key).isLessThanOrEqualTo(lastKey);
+      assertThat(KeyRanges.findFirstKey(clusterKey + lastKey)).isEqualTo(clusterKey + key);
+      key = (key == firstSkippedKey ? lastSkippedKey : lastKey) + 1;
     }
+    assertThat(key).isEqualTo(KeyRanges.KEYS_PER_CLUSTER);
   }
 
   private void recordLines(String... lines) {

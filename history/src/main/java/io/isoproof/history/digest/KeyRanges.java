@@ -80,6 +80,12 @@ public final class KeyRanges {
 
   /** Returns the last key of {@code range}, relative to its cluster's first key. */
   public static long getLastKey(int range) {
-    return getFirstKey(range + 1) - 1;
+    // Both ends of the lanes shorten the range before them.
+    long firstKey = getFirstKey(range);
+    long limitKey =
+        firstKey < FIRST_LANE_KEY
+            ? FIRST_LANE_KEY
+            : firstKey < END_LANE_KEY ? END_LANE_KEY : KEYS_PER_CLUSTER;
+    return Math.min(getFirstKey(range + 1), limitKey) - 1;
   }
 }

@@ -137,6 +137,6 @@ public record FixedShape(
 
   @Override
   public double estimateOperationCount() {
-    return (minOperationCount + maxOperationCount) / 2.0 * (1 + readFraction * (bucketSize - 1));
+    return (minOperationCount + maxOperationCount) / 2.0;
   }
 }

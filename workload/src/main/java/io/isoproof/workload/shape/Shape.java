@@ -42,6 +42,9 @@ public sealed interface Shape permits FixedShape, RandomShape {
   /** Returns the typical number of append attempts to a key. */
   int estimateAppendsPerKey();
 
-  /** Returns the mean number of micro-operations in a transaction. */
+  /**
+   * Returns the mean number of micro-operations in a transaction, for the size of the history. The
+   * reads of a bucket compress well, and count as one.
+   */
   double estimateOperationCount();
 }

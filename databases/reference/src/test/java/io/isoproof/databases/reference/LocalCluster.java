@@ -109,6 +109,8 @@ final class LocalCluster implements AutoCloseable {
                   .prepareStart(node, getDirectory(node), !processes.containsKey(node));
       List<String> arguments = new ArrayList<>(command.arguments());
       arguments.addAll(1, javaOptions);
+      // As under an agent. With autogroup scheduling, one session would starve all its nodes.
+      arguments.addFirst("setsid");
       ProcessBuilder builder = new ProcessBuilder(arguments);
       builder.environment().putAll(command.environment());
       processes.put(
