@@ -157,6 +157,8 @@ final class NodeObserver {
         // A report lists every process that the agent's directory has a record of.
         if (timeline.hasBeenUp(observation.node)) {
           logDataLoss(observation.node);
+        } else if (stopping) {
+          observation.awaitsReport = false; // The node has never started, and no longer will.
         }
         continue;
       }
