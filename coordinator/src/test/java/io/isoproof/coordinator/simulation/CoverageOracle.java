@@ -70,13 +70,14 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
         coverage);
 
     long commitCount = truth.observer.countCommits(database) * run.transactionWeight;
-    // Whatever fails, each process loses at most the commits of its last second.
-    long maxLostCount =
+    // Whatever fails, each process loses at most the commits of its last second. Without a
+    // failure, only one does that the coordinator has replaced because it stalled.
+    long killedProcessCount =
         truth.isUndisturbed()
-            ? 0
-            : listCommitsByWorker(database).size()
-                * MAX_UNRECORDED_TICK_COUNT
-                * run.transactionWeight;
+            ? truth.log.getWorkerAssignments().size() - run.configuration.workload().processCount()
+            : listCommitsByWorker(database).size();
+    long maxLostCount =
+        Math.max(0, killedProcessCount) * MAX_UNRECORDED_TICK_COUNT * run.transactionWeight;
     require(
         coverage.appendOkCount() <= commitCount
             && coverage.appendOkCount() >= commitCount - maxLostCount,

@@ -139,8 +139,19 @@ final class RunTruth {
     long sinceMillis = sealMillis - agentTimeoutMillis - DETECTION_MILLIS;
     boolean certain =
         samples.silent().containsAll(sinceMillis, sealMillis)
+            && !hasJustReturned(machine, sealMillis)
             && !hasFailure(sinceMillis, sealMillis, this::disturbsCoordinator);
     return Certainty.of(certain && hasWitnesses(), possible);
+  }
+
+  /** Returns whether the machine returned too shortly before {@code timeMillis} to be sampled. */
+  private boolean hasJustReturned(SimulatedMachine machine, long timeMillis) {
+    return failures.stream()
+        .filter(failure -> failure.silencesMachine() && failure.machine().equals(machine))
+        .mapToLong(this::getEndMillis)
+        .anyMatch(
+            millis ->
+                millis >= timeMillis - 2 * SimulatedFleet.TICK_MILLIS && millis <= timeMillis);
   }
 
   long computeMaxLostCount() {

@@ -4,6 +4,7 @@ import static io.isoproof.coordinator.simulation.Invariants.require;
 
 import io.isoproof.coordinator.simulation.RunTruth.Node;
 import io.isoproof.run.log.ClusterSwept;
+import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.outcome.ClusterOutcome;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.TargetRole;
@@ -175,7 +176,9 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                       && (node.isDefective()
                           || database.defect == DatabaseDefect.HIDES_LAST_APPENDS
                           || losesQuorumToDefect(node)));
-          case LAGGING, NOT_CHECKED -> new ExpectedFindings(truth).mayLeaveUnchecked(node);
+          case LAGGING, NOT_CHECKED ->
+              new ExpectedFindings(truth).mayLeaveUnchecked(node)
+                  || isReadOnlyAfterConfirmation(node);
           case STUCK -> false; // The log resolves it.
           case EXEMPT -> mayBeExempt(node) && !new ExpectedFindings(truth).wasSeenToLag(node);
         };
@@ -185,6 +188,23 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
         result.status(),
         node.name(),
         result.detail());
+  }
+
+  /**
+   * Returns whether a stuck fault left only a stalled replica to be read, so that the sweep wrote
+   * to the keys that it lacked before {@code node} could show them.
+   */
+  private boolean isReadOnlyAfterConfirmation(Node node) {
+    List<String> peers =
+        truth.streamNodes(database).filter(peer -> !peer.isDefective()).map(Node::name).toList();
+    return !node.isDefective()
+        && database.lacksRecentAppend()
+        && database.reads.firstConfirmationMillis >= 0
+        && truth.run.recorders.getRecords().stream()
+            .anyMatch(
+                record ->
+                    record instanceof FaultRecord fault
+                        && fault.listStuckNodes().containsAll(peers));
   }
 
   /** An unpinned read needs a quorum, which a broken node and an absent one together prevent. */

@@ -14,7 +14,8 @@ class UnstartedNodeScenarioTest extends SweepScenario {
     startRun(DatabaseDefect.NONE);
     simulator.scheduleAction(
         2_000,
-        () -> injector.injectMachineFailure(fleet.getMachine("node-1"), FailureKind.HANG, PERMANENT));
+        () ->
+            injector.injectMachineFailure(fleet.getMachine("node-1"), FailureKind.HANG, PERMANENT));
     run.scheduleInPhase(
         RunPhase.SEALING,
         0,
