@@ -119,6 +119,10 @@ final class ManagedNodes implements ConnectionHandler, AutoCloseable {
                 test.configuration().database().resolveOptions(0),
                 requireNonNullElse(event.exitCode(), -1),
                 event.output())) {
+          if (requireNonNullElse(event.exitCode(), -1) == 0) {
+            // The agent refuses this, and names the fix, if the command has left a daemon.
+            callAgent(new AgentRequest.StartNode(node.name()));
+          }
           return Optional.of(node.name() + " " + event.description());
         }
         callAgent(new AgentRequest.AcknowledgeEvent(node.name(), event.id()));

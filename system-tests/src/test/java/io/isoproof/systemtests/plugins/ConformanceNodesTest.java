@@ -42,6 +42,13 @@ class ConformanceNodesTest {
   }
 
   @Test
+  void refusesADaemonWithoutAProcessIdCommand() throws Exception {
+    String output = runConformance(254, "start-command: (sleep 30; " + SERVER + ") &");
+
+    assertThat(output).contains("left processes running", "exec", "pid-command");
+  }
+
+  @Test
   @Requires(Prerequisite.ROOT)
   void nodeOfAnotherUserReachesItsDirectory() throws Exception {
     String output = runConformance(0, "start-command: " + SERVER, "run-as: nobody");
