@@ -104,7 +104,7 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
    * Only the checker that proved a real-time anomaly keeps it after the timeline has changed, and
    * an export has less order than its run.
    */
-  private static Optional<String> findMissingProof(CheckResult result, RunLog log) {
+  static Optional<String> findMissingProof(CheckResult result, RunLog log) {
     if (!result.proofs().isEmpty()) {
       return Optional.empty();
     }

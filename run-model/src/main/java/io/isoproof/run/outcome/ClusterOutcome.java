@@ -85,7 +85,8 @@ public record ClusterOutcome(
             .flatMap(end -> end.nodes().stream())
             .filter(node -> node.readKeyCount() > 0)
             .count(),
-        result.clusterVerdicts().get(clusterIndex) == Verdict.VALID,
+        result.clusterVerdicts().get(clusterIndex) == Verdict.VALID
+            && CheckOutcome.findMissingProof(result, log).isEmpty(),
         findings);
   }
 
