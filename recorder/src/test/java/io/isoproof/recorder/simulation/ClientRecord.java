@@ -25,6 +25,9 @@ final class ClientRecord {
   /** How many batches of each closed worker stream had been sent when its closure completed. */
   private final Map<Integer, Integer> sentCountsAtClosure = new TreeMap<>();
 
+  /** The greatest final length that a coordinator was told, for each closed worker stream. */
+  private final Map<Integer, Long> finalLengths = new TreeMap<>();
+
   /** A promise that a schedule broke. */
   static final class Violation extends AssertionError {
     Violation(String message) {
@@ -47,7 +50,8 @@ final class ClientRecord {
     acquisition.batches().forEach(this::checkWasSent);
   }
 
-  void addClosure(int stream) {
+  void addClosure(int stream, long finalLength) {
+    finalLengths.merge(stream, finalLength, Math::max);
     sentCountsAtClosure.putIfAbsent(stream, sentBatches.getOrDefault(stream, List.of()).size());
   }
 
@@ -65,6 +69,14 @@ final class ClientRecord {
             throw new Violation(
                 "a seal has batch %d of stream %d, which was sent after the closure"
                     .formatted(sentCount, stream));
+          }
+        });
+    finalLengths.forEach(
+        (stream, finalLength) -> {
+          if (seal.lengths().getCount(stream) > finalLength) {
+            throw new Violation(
+                "a seal has %d batches of stream %d, whose final length is %d"
+                    .formatted(seal.lengths().getCount(stream), stream, finalLength));
           }
         });
     seals.add(seal);

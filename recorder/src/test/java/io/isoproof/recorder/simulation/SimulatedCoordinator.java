@@ -43,7 +43,11 @@ final class SimulatedCoordinator {
           1,
           () -> {
             session.closeWorkerStreams(Set.of(workerStream));
-            awaitResult(session.awaitClosedStreams(), _ -> clientRecord.addClosure(workerStream));
+            awaitResult(
+                session.awaitClosedStreams(),
+                closures ->
+                    clientRecord.addClosure(
+                        workerStream, closures.findFinalLength(workerStream).orElseThrow()));
           });
     }
   }
