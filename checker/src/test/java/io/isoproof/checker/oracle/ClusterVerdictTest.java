@@ -85,6 +85,48 @@ class ClusterVerdictTest {
     return result.clusterVerdicts();
   }
 
+  /** Without a sweep of each cluster, one's unread appends can leave the others unknown. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void decidedClusterHasTheVerdictOfItsOwnHistoryWithoutASweep(boolean allowsSweeps) {
+    Set<Verdict> seenVerdicts = ConcurrentHashMap.newKeySet();
+    LongStream.range(0, HISTORY_COUNT)
+        .parallel()
+        .forEach(seed -> seenVerdicts.addAll(assertDecidedClusters(seed, allowsSweeps).values()));
+
+    assertThat(seenVerdicts).contains(Verdict.VALID, Verdict.INVALID);
+  }
+
+  private static Map<Integer, Verdict> assertDecidedClusters(long seed, boolean allowsSweeps) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<List<RecordedTransaction>> clusters =
+        random
+            .longs()
+            .mapToObj(RandomHistory::generateHistory)
+            .filter(
+                history -> allowsSweeps || history.stream().noneMatch(RecordedTransaction::sweep))
+            .limit(random.nextInt(2, 6))
+            .toList();
+    CheckOptions options =
+        CheckOptions.forModels(MODELS.get(random.nextInt(MODELS.size()))).withThreadCount(1);
+    List<RecordedTransaction> history = interleaveClusters(clusters, random);
+
+    Map<Integer, Verdict> verdicts =
+        RandomlyTunedChecker.checkHistory(
+                new InMemoryHistory(history, 1 << random.nextInt(6), List.of()), options, seed)
+            .clusterVerdicts();
+
+    verdicts.forEach(
+        (index, verdict) -> {
+          Verdict expected =
+              Checker.check(new InMemoryHistory(clusters.get(index)), options).verdict();
+          assertThat(verdict)
+              .as("seed %d, cluster %d, %s", seed, index, options.models())
+              .isIn(expected, expected == Verdict.INVALID ? expected : Verdict.UNKNOWN);
+        });
+    return verdicts;
+  }
+
   /** Short cycles fill every page, and the long one spans them all and exceeds every budget. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
