@@ -498,9 +498,9 @@ record ExpectedFindings(RunTruth truth) {
       startMillis += SimulatedFleet.TICK_MILLIS;
     }
     long timeoutMillis = truth.run.configuration.timeouts().recovery().toMillis();
-    return !ready.containsAny(
-        startMillis + SimulatedFleet.TICK_MILLIS,
-        startMillis + timeoutMillis - RunTruth.DETECTION_MILLIS);
+    long deadlineMillis = startMillis + timeoutMillis - RunTruth.DETECTION_MILLIS;
+    return deadlineMillis <= truth.endMillis
+        && !ready.containsAny(startMillis + SimulatedFleet.TICK_MILLIS, deadlineMillis);
   }
 
   /** Returns whether the node was not ready for about {@code timeouts.recovery}. */

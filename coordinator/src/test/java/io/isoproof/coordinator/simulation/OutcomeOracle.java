@@ -29,6 +29,9 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
           .isSubsetOf(
               RunOutcome.Kind.BAD_INPUT,
               truth.failures.isEmpty() ? RunOutcome.Kind.BAD_INPUT : RunOutcome.Kind.UNKNOWN);
+      if (truth.failures.isEmpty()) {
+        assertThat(kinds).as("a refused run has an outcome").isNotEmpty();
+      }
       return truth.failures.isEmpty();
     }
     if (!run.hasWorkloadStarted()) {
