@@ -13,6 +13,19 @@ import java.util.function.BiConsumer;
 
 /** One seed's simulation: a run with harness failures, a heal if it needs one, and the next run. */
 final class RandomSchedule implements AutoCloseable {
+  /**
+   * What a seed draws. The seed of a regression test keeps the dimensions that it was found with.
+   */
+  enum Dimensions {
+    BASIC,
+
+    /** Also a {@link ScheduleVariation}. */
+    VARIED,
+
+    /** Also rotating shapes, wrappers, hidden exit codes and killed monitors. */
+    ALL
+  }
+
   static final String SKIP_LIMIT_LABEL = "a skip after the time limit";
 
   final Simulator simulator;
@@ -21,21 +34,21 @@ final class RandomSchedule implements AutoCloseable {
   final List<String> labels = new ArrayList<>();
 
   private final long seed;
-  private final boolean isVaried;
+  private final boolean hasAllDimensions;
   private final int clusterCount;
   private final ScheduleVariation variation;
   private final SimulatedFleet fleet;
 
   RandomSchedule(long seed) {
-    this(seed, /* isVaried= */ true);
+    this(seed, Dimensions.ALL);
   }
 
-  RandomSchedule(long seed, boolean isVaried) {
+  RandomSchedule(long seed, Dimensions dimensions) {
     this.seed = seed;
-    this.isVaried = isVaried;
+    hasAllDimensions = dimensions == Dimensions.ALL;
     simulator = new Simulator(seed);
     variation =
-        isVaried
+        dimensions != Dimensions.BASIC
             ? ScheduleVariation.drawVariation(simulator.variationRandom)
             : ScheduleVariation.NONE;
     clusterCount = simulator.drawElement(List.of(1, 1, 1, 2, 2, 3));
@@ -69,16 +82,18 @@ final class RandomSchedule implements AutoCloseable {
 
   /** As {@link #runSchedule()}, with the failures of {@code failureScheduler}. */
   void runSchedule(BiConsumer<SimulatedRun, FailureInjector> failureScheduler) {
-    double supervisionDraw = isVaried ? simulator.supervisionRandom.nextDouble() : 1;
+    double supervisionDraw = hasAllDimensions ? simulator.supervisionRandom.nextDouble() : 1;
     boolean hasWrappers = supervisionDraw < 0.01;
     for (SimulatedMachine machine : fleet.machines) {
       machine.startsWrappers = hasWrappers;
       machine.hidesExitCodes = !hasWrappers && supervisionDraw < 0.05;
     }
-    SimulatedRun run = new RandomTest(simulator, fleet, clusterCount, variation).startRun(seed);
+    SimulatedRun run =
+        new RandomTest(simulator, fleet, clusterCount, variation)
+            .startRun(seed, /* rotatesShapes= */ hasAllDimensions && seed % 3 == 0);
     FailureInjector injector = new FailureInjector(run);
     failureScheduler.accept(run, injector);
-    if (isVaried && simulator.supervisionRandom.nextDouble() < 0.04) {
+    if (hasAllDimensions && simulator.supervisionRandom.nextDouble() < 0.04) {
       injector.scheduleMonitorKill(simulator.supervisionRandom);
     }
     if (simulator.drawBoolean(0.04)) {

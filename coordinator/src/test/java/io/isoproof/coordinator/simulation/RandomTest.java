@@ -37,7 +37,7 @@ record RandomTest(
           SimulatedRun.SHAPE,
           new FixedShape("buckets", 1, 2, 0.7, 4, KeyDistribution.UNIFORM, 0, 4, 4, 2, 1));
 
-  SimulatedRun startRun(long seed) {
+  SimulatedRun startRun(long seed, boolean rotatesShapes) {
     int durationSeconds = simulator.drawInteger(16, 24) + (variation.isLong() ? 180 : 0);
     List<DatabaseDefect> defects = drawDefects();
     TestConfiguration configuration =
@@ -52,7 +52,7 @@ record RandomTest(
     SimulatedRun run =
         new SimulatedRun(
             fleet,
-            seed % 3 == 0
+            rotatesShapes
                 ? SimulatedRun.replaceShapes(configuration, ROTATING_SHAPES)
                 : configuration,
             defects);

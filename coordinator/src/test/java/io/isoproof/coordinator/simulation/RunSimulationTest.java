@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.coordinator.simulation.RandomSchedule.Dimensions;
 import io.isoproof.run.log.RunPhase;
 import java.util.ArrayList;
 import java.util.List;
@@ -471,21 +472,22 @@ class RunSimulationTest {
 
   /** Runs {@code seed} without a {@link ScheduleVariation}. */
   private static void assertNoViolation(long seed) {
-    assertThat(runSchedule(seed, /* isVaried= */ false, RandomSchedule::runSchedule).violation())
+    assertThat(runSchedule(seed, Dimensions.BASIC, RandomSchedule::runSchedule).violation())
         .isNull();
   }
 
   private static void assertNoVariedViolation(long seed) {
-    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+    assertThat(runSchedule(seed, Dimensions.VARIED, RandomSchedule::runSchedule).violation())
+        .isNull();
   }
 
   private static ScheduleResult runSchedule(long seed, Consumer<RandomSchedule> runner) {
-    return runSchedule(seed, /* isVaried= */ true, runner);
+    return runSchedule(seed, Dimensions.ALL, runner);
   }
 
   private static ScheduleResult runSchedule(
-      long seed, boolean isVaried, Consumer<RandomSchedule> runner) {
-    RandomSchedule schedule = new RandomSchedule(seed, isVaried);
+      long seed, Dimensions dimensions, Consumer<RandomSchedule> runner) {
+    RandomSchedule schedule = new RandomSchedule(seed, dimensions);
     try (schedule) {
       runner.accept(schedule);
       return new ScheduleResult(schedule.labels, null);
