@@ -153,7 +153,11 @@ final class DigestAnalysis {
 
   /** Returns the first key of the range of {@code key}, as docs/history-format.md defines it. */
   private static long computeRangeKey(long key) {
-    long width = Math.max(1_024, Long.highestOneBit(key % (1L << 40)) / 512);
+    long relativeKey = key % (1L << 40);
+    if (relativeKey >= 600_000_000_000L && relativeKey < 960L << 30) {
+      return key - relativeKey % 2_000;
+    }
+    long width = Math.max(1_024, Long.highestOneBit(relativeKey) / 512);
     return key - key % width;
   }
 }
