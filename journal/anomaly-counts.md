@@ -58,15 +58,17 @@ Most of the pairs' time went to rows of other pages, because a stale reader is o
 | Change | Result |
 |---|---|
 | Unpack the page's offsets and times, and sort the sources in the page by counting | `PairCounter`: 1,053 to 758 samples. Replaced: sources in other pages kept the slow path |
-| Unpack only the times. Decide the order with another page from its least and greatest times, sort all sources by radix, and prefetch their edges in batches | Measured together with the next row |
-| Reuse the sorted real-time sources for all cycles from one root | Building them was 115 of the 184 samples |
+| Unpack only the times. Decide the order with another page from its least and greatest times, sort all sources by radix, and prefetch their edges in batches | `PairCounter`: 1,053 to 573 samples |
+| Reuse the sorted real-time sources for all cycles from one root | `LongCycleCounter`: 184 to 86 samples |
 
-The last two together, against `6e4c6ee`, in three alternating rounds. The counts of the 20 million are identical.
+Each figure is from one profile. With the last two changes, counting takes 2.1 s instead of 3.7 s. Both together, against `6e4c6ee`, in three alternating rounds. The counts of the 20 million are identical.
 
 | Command | Before | After |
 |---|---|---|
 | `bin/benchmark live --transactions 20m --workload-seconds 5 --isolation broken --launcher 'taskset -c 0-3 bin/isoproof'`: the verdict | 6.81, 5.42, 5.38 s; 24.9, 20.0, 20.0 s of CPU | 4.04, 4.00, 5.09 s; 14.4, 14.6, 18.6 s |
 | `bin/benchmark check --transactions 60m --scenario broken-database --check-options '--memory 8g'` | 11.26, 8.47, 8.49 s | 8.69, 8.43, 8.87 s: no gain |
+
+The cold check of 360 million takes 27.9 s (27.2 to 30.7), against 19.2 s on `052ded1`, which also predates [other slowdowns](cost-of-fixes.md).
 
 **The target is still missed.** A night has 22,000 pages, so 1 s on 4 cores allows 0.18 ms for each, or 90 ns for each changed edge.
 
