@@ -2,6 +2,10 @@
 
 The README's [known issues](../README.md#known-issues) are the open bugs. Each has a test that is expected to fail.
 
+| Defect | Test |
+|---|---|
+| A second broken cluster's row can say `valid`, because `AnomalyAnnounced` names no cluster | `ClusterOutcomeTest.proofOfAnotherTypeInOneClusterLeavesTheOtherUndecided` |
+
 ## Unexplained, and without a wrong outcome
 
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
@@ -72,6 +76,8 @@ Each diagnosed violation led to a fix of the product, the oracle or a document, 
 
 An independent reviewer read each changed test and oracle. These remain weaker than they should be:
 
+- `RunSimulationTest` draws its failures from the random stream of its message delays, so protocol changes alter its regression seeds. Of 84, these inject other failures than at 0c36e30, and need directed scenarios: 567901, 1060419, 2006966, 2020287, 2078368, 3301939, 3318428, 3417668, 3576182, 3612680, 3663933, 4517298, 4614831 and 4625339.
+- `DatabaseExampleTest` gives MariaDB at least 15 s and PostgreSQL 12.3 at least 30 s, since their examples use the rotation.
 - The simulator's oracle lets a hung agent delay a step for as long as that lasts in a local run, on the machine of a coordinator without a standby, and beside a long failure of another machine with the same role. It does not check a fault's lateness near a full disk, near most fixed faults, or near a failure of a coordinator, of its nodes' machines or of two recorders.
 - The random schedules never cut off several machines together, so they missed [a lost history](bugs/partition-at-first-start-forks-history.md). [1,500 such partitions](cut-off-agents.md) were run once, with fewer checks.
 - Four of the [oracle's corrections](oracle-errors.md) are slightly wider than their documents. `PlantedDefectTest` catches the mutant of `moveCutOffProcesses` with a fixed scenario, so it does not show that random schedules reach it.
