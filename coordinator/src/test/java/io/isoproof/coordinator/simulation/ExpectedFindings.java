@@ -75,11 +75,21 @@ record ExpectedFindings(RunTruth truth) {
       case ANOMALY -> Certainty.of(database.isAbortedValueRead());
       case LOST_WRITE, LOSES_WRITES_IN_REBOOT ->
           Certainty.of(
-              sweeps() && truth.canCommit(database) == Certainty.YES && database.canReadLostKey(0),
+              sweeps()
+                  && truth.canCommit(database) == Certainty.YES
+                  && database.canReadLostKey(0)
+                  && !isSweepAbandonedForAnotherProof(database),
               true);
       case DIVERGED_REPLICA -> Certainty.of(false, database.canReadDefectiveNode());
       default -> NO;
     };
+  }
+
+  /** Only a sweep proves a loss, and another cluster's proof can end the run without one. */
+  private boolean isSweepAbandonedForAnotherProof(SimulatedDatabase database) {
+    return truth.run.databases.stream()
+            .anyMatch(other -> !other.equals(database) && other.hasDefectOccurred())
+        && isSweepAbandoned(database);
   }
 
   /** Returns whether the cluster has a defect that rules out a pass, under whichever row. */
@@ -342,7 +352,7 @@ record ExpectedFindings(RunTruth truth) {
     // The fault may have been stuck during the sweep, and have healed only after it.
     boolean healsLate =
         (truth.hasLateFailure(InjectedFailure::isLong)
-                || (truth.isBroken(node) && isRebooted(node)))
+                || (truth.isBroken(node) && truth.isInterrupted(node)))
             && truth.log.getFaults().stream()
                 .anyMatch(
                     fault ->
@@ -574,7 +584,7 @@ record ExpectedFindings(RunTruth truth) {
     return database.brokenMillis >= truth.observer.workloadEndMillis
         && truth
             .streamNodes(database)
-            .filter(node -> !node.isDefective() && isRebooted(node))
+            .filter(node -> !node.isDefective() && truth.isInterrupted(node))
             .filter(node -> truth.isLost(node.machine()) == NO)
             .anyMatch(this::missesRecoveryWithRunningMajority);
   }
@@ -597,13 +607,6 @@ record ExpectedFindings(RunTruth truth) {
         .forEach(millis -> unready.addSample(millis, true));
     return unready.measureLongestMillis(startMillis, truth.endMillis, true)
         >= truth.run.configuration.timeouts().recovery().toMillis() - RunTruth.DETECTION_MILLIS;
-  }
-
-  /** A node that loses its monitor is restarted in the same way. */
-  private boolean isRebooted(Node node) {
-    return truth.hasLostMonitor(node)
-        || truth.hasFailure(
-            failure -> failure.cutsPower() && failure.machine().equals(node.machine()));
   }
 
   /**
