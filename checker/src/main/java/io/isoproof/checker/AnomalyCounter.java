@@ -7,6 +7,7 @@ import io.isoproof.checker.graph.ClusterMap;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.inference.Inference;
 import io.isoproof.checker.search.CycleCounter;
+import io.isoproof.history.HistorySource;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Claim;
 import io.isoproof.proof.Edge;
@@ -29,7 +30,11 @@ import java.util.stream.IntStream;
  * The pipeline's thread uses an instance between phases.
  */
 record AnomalyCounter(
-    Inference inference, CycleCounter cycles, TransactionOrigins origins, ClusterMap clusters) {
+    HistorySource history,
+    Inference inference,
+    CycleCounter cycles,
+    TransactionOrigins origins,
+    ClusterMap clusters) {
   private static final Comparator<AnomalyCount> ORDER =
       Comparator.comparing(AnomalyCount::type)
           .thenComparing(AnomalyCount::unit)
@@ -104,8 +109,16 @@ record AnomalyCounter(
       case G1B, DIRTY_UPDATE, LOST_UPDATE ->
           !hasFinding(AnomalyType.DUPLICATE_ELEMENTS, cluster)
               && !hasFinding(AnomalyType.INCOMPATIBLE_ORDER, cluster);
-      default -> !group.category().isLongCycle();
+      default -> !group.category().isLongCycle() && !mayOmitPairs(group.category().type());
     };
+  }
+
+  /** Pairs are counted on the main timeline only. */
+  private boolean mayOmitPairs(AnomalyType type) {
+    return type.isCycle()
+        && (cycles.hasOmittedEdges()
+            || (AnomalyPolicy.hasRealtimeType(Set.of(type))
+                && !history.listSupplementaryTimelines().isEmpty()));
   }
 
   private boolean hasFinding(AnomalyType type, int clusterIndex) {

@@ -100,7 +100,7 @@ final class CheckPipeline implements AutoCloseable {
         new CycleSearch(graph, timelines, pool, policy.searchedTypes(), tuning.visitsPerPage());
     cycleCounter =
         new CycleCounter(graph, timelines, search, policy.forbiddenTypes(), pool, origins, storage);
-    counter = new AnomalyCounter(inference, cycleCounter, origins, graph.getClusters());
+    counter = new AnomalyCounter(history, inference, cycleCounter, origins, graph.getClusters());
     proofSearch =
         new ProofSearch(history, policy, tuning, inference, graph, timelines, pool, search);
     resultFactory = new ResultFactory(options, policy, graph.getClusters(), counter);

@@ -53,6 +53,26 @@ class AnomalyCountTest {
   }
 
   @Test
+  void pairsAreALowerBoundIfAVersionHasTooManyReaders() {
+    assertThat(countPairsBesideReaders(100)).containsExactly(List.of(2L, true));
+    assertThat(countPairsBesideReaders(1_100)).containsExactly(List.of(1L, false));
+  }
+
+  /** One of two read skews misses an unread append to x, as do {@code readerCount} more readers. */
+  private static List<List<Object>> countPairsBesideReaders(int readerCount) {
+    List<String> lines = new ArrayList<>(List.of("aa1 ab1", "ra rb1", "ra1", "ax1 ay1", "rx ry1"));
+    for (int index = 0; index < readerCount; index++) {
+      lines.addAll(List.of("rx", "ax" + (index + 2)));
+    }
+    CheckOptions options = CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION);
+    return Checker.check(parseHistory(lines.toArray(String[]::new)), options)
+        .anomalyCounts()
+        .stream()
+        .map(count -> List.<Object>of(count.count(), count.exact()))
+        .toList();
+  }
+
+  @Test
   void disjointLongForksAreEachCountedOnce() {
     List<String> lines = new ArrayList<>();
     for (String keys : List.of("ab", "cd", "ef")) {

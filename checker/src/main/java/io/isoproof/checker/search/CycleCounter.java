@@ -19,6 +19,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Counts the cycles of some types in the pages where a {@link CycleSearch} has not ruled them out.
@@ -35,7 +36,11 @@ public final class CycleCounter {
   private record Query(int pageIndex, List<AnomalyType> cyclicTypes, int firstOverlappingPage) {}
 
   private record PageCounts(
-      Query query, SearchFootprint footprint, Extent histograms, Map<AnomalyType, Long> totals) {}
+      Query query,
+      SearchFootprint footprint,
+      Extent histograms,
+      Map<AnomalyType, Long> totals,
+      boolean hasOmittedEdges) {}
 
   private final DependencyGraph graph;
   private final TimelineUnion timelines;
@@ -119,6 +124,11 @@ public final class CycleCounter {
     return totals;
   }
 
+  /** Returns whether the counts lack the rw edges from a version with too many readers. */
+  public boolean hasOmittedEdges() {
+    return countsByPage.values().stream().anyMatch(PageCounts::hasOmittedEdges);
+  }
+
   public void addCountsTo(AnomalyHistograms target) {
     for (int page : countsByPage.keySet().intStream().sorted().toArray()) {
       target.addStoredHistograms(countsByPage.get(page).histograms());
@@ -129,7 +139,8 @@ public final class CycleCounter {
   private PageCounts countPage(int workerIndex, Query query, PageVersions versions) {
     SearchFootprint footprint =
         new SearchFootprint(timeline, query.firstOverlappingPage(), query.pageIndex());
-    DirectEdges edges = new DirectEdges(graph, timeline, usesRealtime, footprint);
+    DirectEdges edges =
+        new DirectEdges(graph, timeline, usesRealtime, footprint, new AtomicBoolean());
     AnomalyHistograms histograms = new AnomalyHistograms(origins);
     SparseRankSet countedRanks = new SparseRankSet();
     pairCounters.get(workerIndex).countPage(query.pageIndex(), edges, histograms, countedRanks);
@@ -146,7 +157,12 @@ public final class CycleCounter {
     footprint.recordVersions(versions);
     Map<AnomalyType, Long> pageTotals = Map.copyOf(histograms.sumByType());
     synchronized (allocator) {
-      return new PageCounts(query, footprint, histograms.storeHistograms(allocator), pageTotals);
+      return new PageCounts(
+          query,
+          footprint,
+          histograms.storeHistograms(allocator),
+          pageTotals,
+          edges.hasOmittedEdges().get());
     }
   }
 

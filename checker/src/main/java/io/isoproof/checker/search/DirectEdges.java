@@ -6,14 +6,20 @@ import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.EdgeSink;
 import io.isoproof.checker.graph.Timeline;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The edges between transactions, without auxiliary vertices, for the counts of one page.
  *
  * @param footprint receives the page of each vertex whose predecessors are read
+ * @param hasOmittedEdges is set if a visit leaves out the readers of an auxiliary vertex
  */
 record DirectEdges(
-    DependencyGraph graph, Timeline timeline, boolean usesRealtime, SearchFootprint footprint) {
+    DependencyGraph graph,
+    Timeline timeline,
+    boolean usesRealtime,
+    SearchFootprint footprint,
+    AtomicBoolean hasOmittedEdges) {
   /** Each reader of an auxiliary vertex costs a step for each of its writers. */
   private static final int MAX_AUXILIARY_READER_COUNT = 1024;
 
@@ -67,6 +73,8 @@ record DirectEdges(
     if (graph.countPredecessors(auxiliaryVertex) <= MAX_AUXILIARY_READER_COUNT) {
       graph.visitPredecessors(
           auxiliaryVertex, (reader, _, _) -> sink.acceptEdge(reader, writer, EdgeKind.READ_WRITE));
+    } else {
+      hasOmittedEdges.set(true);
     }
   }
 }
