@@ -48,7 +48,9 @@ class CellCommandsTest {
     DurableFiles.deleteRecursively(run.resolve("cells/cell2/recorders"));
     for (Path output : List.of(run, directory.resolve("copy"))) {
       assertThat(runCommand(2, "check", run, "-d", output)).contains("cell2 without a result");
-      assertThat(output.resolve("junit.xml")).content().contains("name=\"cell cell2\"><error");
+      assertThat(output.resolve("junit.xml"))
+          .content()
+          .contains("name=\"cell cell2\" time=\"0.000\"><error");
     }
 
     DurableFiles.deleteRecursively(run.resolve("cells/cell1/recorders"));

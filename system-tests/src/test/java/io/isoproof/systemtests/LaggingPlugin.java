@@ -4,6 +4,7 @@ import io.isoproof.api.Client;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
 import io.isoproof.benchmarks.forwarding.ForwardingClient;
+import io.isoproof.history.digest.KeyRanges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,8 +31,7 @@ public final class LaggingPlugin extends ReferenceWrapperPlugin {
   /** While this file exists, every transaction that reads {@link #UNREADABLE_KEY} fails. */
   static final String UNREADABLE_FILE = "unreadable";
 
-  static final int LAGGING_KEY_COUNT = 16;
-  static final int UNREADABLE_KEY = 0;
+  static final long UNREADABLE_KEY = KeyRanges.getFirstKeyOfKeySpace(0);
 
   public LaggingPlugin() {
     super(NAME, DIRECTORY_OPTION);
@@ -40,6 +40,14 @@ public final class LaggingPlugin extends ReferenceWrapperPlugin {
   @Override
   protected UnaryOperator<Client> createClientWrapper(Path lagDirectory) {
     return client -> new LaggingClient(client, lagDirectory);
+  }
+
+  /** Selects 16 of the keys that are live at the start: two in each of eight lanes. */
+  private static boolean isFirstKey(long key) {
+    long offset = key - KeyRanges.getFirstKeyOfKeySpace(0);
+    return offset >= 0
+        && offset / KeyRanges.KEYS_PER_LANE < 8
+        && offset % KeyRanges.KEYS_PER_LANE < 2;
   }
 
   private record LaggingClient(Client delegate, Path lagDirectory) implements ForwardingClient {
@@ -57,7 +65,7 @@ public final class LaggingPlugin extends ReferenceWrapperPlugin {
       }
       if (transaction.getOperations().size() == 1
           && transaction.getOperations().getFirst() instanceof MicroOperation.Append(long key, _)
-          && key < LAGGING_KEY_COUNT
+          && isFirstKey(key)
           && Files.exists(lagDirectory.resolve(LOSS_FILE))) {
         return;
       }
@@ -65,14 +73,14 @@ public final class LaggingPlugin extends ReferenceWrapperPlugin {
       delegate.executeTransaction(transaction);
       for (MicroOperation operation : transaction.getOperations()) {
         if (operation instanceof MicroOperation.Read read
-            && read.key() < LAGGING_KEY_COUNT
+            && isFirstKey(read.key())
             && Files.exists(lagDirectory.resolve(LATE_LOSS_FILE))) {
           read.setResult(Arrays.stream(read.getResult()).skip(1).toArray());
         }
       }
       if (lagging && transaction.isReadOnly()) {
         for (MicroOperation operation : transaction.getOperations()) {
-          if (operation instanceof MicroOperation.Read read && read.key() < LAGGING_KEY_COUNT) {
+          if (operation instanceof MicroOperation.Read read && isFirstKey(read.key())) {
             read.setResult();
           }
         }

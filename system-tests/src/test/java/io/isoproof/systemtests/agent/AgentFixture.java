@@ -139,6 +139,9 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
   void startAgent(Redirect output) throws Exception {
     agent = createCommand("agent").redirectOutput(output).start();
     connection = registrations.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    if (connection == null) {
+      killAgent(); // It would outlive the test, and keep the test's output open.
+    }
     assertThat(connection).as("the agent's connection").isNotNull();
   }
 

@@ -48,10 +48,12 @@ public final class EnvironmentExtension implements InvocationInterceptor {
             methodName,
             environment.name(),
             directory.toString());
-    Process process =
+    ProcessBuilder builder =
         new ProcessBuilder(Commands.concatenate(environment.createCommandPrefix(), command))
-            .redirectErrorStream(true)
-            .start();
+            .redirectErrorStream(true);
+    // Each JVM would announce this variable, also in a node's log.
+    builder.environment().remove("JAVA_TOOL_OPTIONS");
+    Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as("%s", output).isZero();
   }

@@ -22,7 +22,7 @@ class ClusterOptionsTest {
     Files.writeString(
         directory.resolve("node.sh"),
         """
-        trap 'wait; exit 7' TERM
+        trap 'kill $!; wait; exit 7' TERM
         echo thread crashed
         redis-server --bind "$ISOPROOF_HOST" --port "$ISOPROOF_PORT" --protected-mode no --save '' &
         wait
@@ -40,6 +40,7 @@ class ClusterOptionsTest {
               c2: {normal-exit-codes: 7, crash-log-pattern: thread crashed}
             options:
               start-command: exec sh "${TEST_DIRECTORY}/node.sh"
+              supervisor: true
             """);
 
     try (TestRun run =
