@@ -49,6 +49,9 @@ final class LocalCluster implements AutoCloseable {
             .toList();
     cluster = new Cluster(RUN_ID, nodes, addRunSecret(options));
     database = plugin.openDatabase(cluster);
+    // A signal to the test's session does not reach the nodes.
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> processes.values().forEach(Process::destroyForcibly)));
   }
 
   /** Sets the plugin options of the nodes that start from now on. */
