@@ -6,6 +6,7 @@ import io.isoproof.checker.Verdict;
 import io.isoproof.coordinator.simulation.ExpectedCoverage.PlannedFault;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ClusterSwept.Status;
+import io.isoproof.run.log.ControlRecord.WorkerAssigned;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.Coverage;
@@ -74,10 +75,9 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
     // failure, only one does that the coordinator has replaced because it stalled.
     long killedProcessCount =
         truth.isUndisturbed()
-            ? truth.log.getWorkerAssignments().size() - run.configuration.workload().processCount()
+            ? countReplacedProcesses(database)
             : listCommitsByWorker(database).size();
-    long maxLostCount =
-        Math.max(0, killedProcessCount) * MAX_UNRECORDED_TICK_COUNT * run.transactionWeight;
+    long maxLostCount = killedProcessCount * MAX_UNRECORDED_TICK_COUNT * run.transactionWeight;
     require(
         coverage.appendOkCount() <= commitCount
             && coverage.appendOkCount() >= commitCount - maxLostCount,
@@ -100,6 +100,19 @@ record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
           "other windows have commits than in %s",
           coverage);
     }
+  }
+
+  /** Counts the worker assignments of {@code database} that repeat a process index. */
+  private int countReplacedProcesses(SimulatedDatabase database) {
+    List<Integer> processIndexes =
+        truth.log.getWorkerAssignments().stream()
+            .map(WorkerAssigned::processIndex)
+            .filter(
+                index ->
+                    run.configuration.computeClusterShare(index).clusterIndex()
+                        == database.clusterIndex)
+            .toList();
+    return processIndexes.size() - Set.copyOf(processIndexes).size();
   }
 
   /**

@@ -68,6 +68,15 @@ record ExpectedFindings(RunTruth truth) {
   }
 
   Certainty hasAnomaly(SimulatedDatabase database) {
+    Certainty hasAnomaly = hasAnomalyUnlessSweepIsAbandoned(database);
+    return hasAnomaly == Certainty.YES
+            && database.defect != DatabaseDefect.ANOMALY
+            && isSweepAbandonedForAnotherProof(database)
+        ? MAYBE
+        : hasAnomaly;
+  }
+
+  private Certainty hasAnomalyUnlessSweepIsAbandoned(SimulatedDatabase database) {
     if (!database.hasDefectOccurred()) {
       return NO;
     }
@@ -75,10 +84,7 @@ record ExpectedFindings(RunTruth truth) {
       case ANOMALY -> Certainty.of(database.isAbortedValueRead());
       case LOST_WRITE, LOSES_WRITES_IN_REBOOT ->
           Certainty.of(
-              sweeps()
-                  && truth.canCommit(database) == Certainty.YES
-                  && database.canReadLostKey(0)
-                  && !isSweepAbandonedForAnotherProof(database),
+              sweeps() && truth.canCommit(database) == Certainty.YES && database.canReadLostKey(0),
               true);
       case DIVERGED_REPLICA -> Certainty.of(false, database.canReadDefectiveNode());
       default -> NO;
@@ -88,7 +94,8 @@ record ExpectedFindings(RunTruth truth) {
   /** Only a sweep proves a loss, and another cluster's proof can end the run without one. */
   private boolean isSweepAbandonedForAnotherProof(SimulatedDatabase database) {
     return truth.run.databases.stream()
-            .anyMatch(other -> !other.equals(database) && other.hasDefectOccurred())
+            .anyMatch(
+                other -> !other.equals(database) && hasAnomalyUnlessSweepIsAbandoned(other) != NO)
         && isSweepAbandoned(database);
   }
 

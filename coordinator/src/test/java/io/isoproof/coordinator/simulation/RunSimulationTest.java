@@ -457,6 +457,31 @@ class RunSimulationTest {
   }
 
   @Test
+  void finalStopAwaitsTheRecoveryOfARestartedNode() {
+    assertNoViolationWithAllDimensions(7_300_970);
+  }
+
+  @Test
+  void replacedWorkerProcessMayLoseItsLastCount() {
+    assertNoViolationWithAllDimensions(13_002_309);
+  }
+
+  @Test
+  void machineThatReturnsRightBeforeTheSealMayNotBeLost() {
+    assertNoViolationWithAllDimensions(13_002_811);
+  }
+
+  @Test
+  void nodeThatIsReadOnlyAfterTheConfirmationIsNotChecked() {
+    assertNoViolationWithAllDimensions(13_004_397);
+  }
+
+  @Test
+  void lossNeedsNoProofIfAnotherClustersAnomalyEndsItsSweep() {
+    assertNoViolationWithAllDimensions(13_005_943);
+  }
+
+  @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
       assertThat(recordTrace(seed)).as("seed %d", seed).isEqualTo(recordTrace(seed));
@@ -479,6 +504,10 @@ class RunSimulationTest {
   private static void assertNoVariedViolation(long seed) {
     assertThat(runSchedule(seed, Dimensions.VARIED, RandomSchedule::runSchedule).violation())
         .isNull();
+  }
+
+  private static void assertNoViolationWithAllDimensions(long seed) {
+    assertThat(runSchedule(seed, Dimensions.ALL, RandomSchedule::runSchedule).violation()).isNull();
   }
 
   private static ScheduleResult runSchedule(long seed, Consumer<RandomSchedule> runner) {

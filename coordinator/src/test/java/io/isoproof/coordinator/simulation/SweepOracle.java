@@ -54,6 +54,10 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
             || expected.isSweepAbandoned(database),
         "the sweep must end otherwise than with the failure: %s",
         sweep.failure());
+    require(
+        !expected.isSweepAbandoned(database) || kind != RunOutcome.Kind.VALID,
+        "a cluster whose sweep was abandoned has the outcome %s",
+        outcome.formatOutcome());
     checkDelays(database.reads);
     checkEarlierResults(sweep);
     if (sweep.failure() != null) {
@@ -176,7 +180,8 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
                       && (node.isDefective()
                           || database.defect == DatabaseDefect.HIDES_LAST_APPENDS
                           || losesQuorumToDefect(node)));
-          case LAGGING, NOT_CHECKED ->
+          case LAGGING -> new ExpectedFindings(truth).mayLeaveUnchecked(node);
+          case NOT_CHECKED ->
               new ExpectedFindings(truth).mayLeaveUnchecked(node)
                   || isReadOnlyAfterConfirmation(node);
           case STUCK -> false; // The log resolves it.
@@ -199,7 +204,7 @@ record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome ou
         truth.streamNodes(database).filter(peer -> !peer.isDefective()).map(Node::name).toList();
     return !node.isDefective()
         && database.lacksRecentAppend()
-        && database.reads.firstConfirmationMillis >= 0
+        && database.reads.wasUnreadAtFirstConfirmation(node.index())
         && truth.run.recorders.getRecords().stream()
             .anyMatch(
                 record ->

@@ -24,6 +24,7 @@ final class SweepReads {
   boolean isRepeated;
 
   private final Map<Long, List<Long>> acknowledgedValuesByKey = new HashMap<>();
+  private final Set<Integer> nodesReadBeforeConfirmation = new HashSet<>();
   private long probedKey;
 
   /** The keys that had been read when the checker first listed incomplete keys, or null. */
@@ -50,6 +51,9 @@ final class SweepReads {
     if (!KeyLayout.isMarkerKey(key)) {
       firstReadMillis = firstReadMillis < 0 ? timeMillis : firstReadMillis;
       lastListsByNode.get(nodeIndex).put(key, values);
+      if (firstConfirmationMillis < 0) {
+        nodesReadBeforeConfirmation.add(nodeIndex);
+      }
     } else if (!nodesWithUnreadableKey.isEmpty()) {
       // Each sweep begins with the marker. A repeated one may read the key on another node.
       keysReadBeforeListing = null;
@@ -68,6 +72,11 @@ final class SweepReads {
       firstConfirmationMillis = firstConfirmationMillis < 0 ? timeMillis : firstConfirmationMillis;
       lastConfirmationMillis = timeMillis;
     }
+  }
+
+  /** Returns whether the node had returned no key but the marker at the first confirmation. */
+  boolean wasUnreadAtFirstConfirmation(int nodeIndex) {
+    return firstConfirmationMillis >= 0 && !nodesReadBeforeConfirmation.contains(nodeIndex);
   }
 
   /** Includes the marker's key, which the sweep may count. */
