@@ -32,9 +32,17 @@ class IndependentCountTest {
         killWhileRecordersArePaused(run, worker);
         run.awaitCommits();
       }
+      // A kill can leave an unused key in each lane's open range, which then gets no digest. A
+      // range
+      // takes about 32,000 of these transactions.
+      long killTotal =
+          run.awaitStatus("a sample exists", status -> status.sample() != null)
+              .sample()
+              .recordedTotal();
       run.awaitStatus(
-          "some keys are old enough for digests",
-          status -> status.sample() != null && status.sample().recordedTotal() > 20_000);
+          "keys of a later range are old enough for digests",
+          status ->
+              status.sample() != null && status.sample().recordedTotal() > killTotal + 50_000);
       run.requestStop();
       run.awaitExit(0);
     }
