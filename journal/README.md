@@ -100,6 +100,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 
 ## Testing and measuring
 
+- [Running the modules' tests concurrently](continuous-integration.md)
 - [System tests on a loaded machine](test-reliability.md)
 - [The brute-force oracle](oracle.md)
 - [Simulating whole runs](run-simulator.md)

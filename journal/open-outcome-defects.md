@@ -6,8 +6,10 @@ The README's [known issues](../README.md#known-issues) are the open bugs. Each h
 |---|---|
 | A second broken cluster's row can say `valid`, because `AnomalyAnnounced` names no cluster | `ClusterOutcomeTest.proofOfAnotherTypeInOneClusterLeavesTheOtherUndecided` |
 
-## Unexplained, and without a wrong outcome
+## Without a wrong outcome or a test
 
+- By reading, the sweep's own result can miss a loss if an unanswered confirming append to the same key never commits. The checker's proof is unaffected.
+- A refused run prints "unplanned interruption" for its nodes, and its exit takes 180 s longer if its coordinator is killed meanwhile. `pid-command` with a foreground start command ends as `unknown`, without naming the fix. A hanging `pid-command` takes 30 s, not 10 s.
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
 - The recorders once stalled for 19 s at 450,000 transactions a second. The [cause](recorder-overload.md) is not isolated.
 
@@ -69,6 +71,11 @@ Every batch of fresh seeds under the stricter oracle:
 | c4c54ae4 | 95,400 | 9 |
 | 9a3373b5 | 28,200 | 2 |
 | Single fixes between 5471d12c and 16e3b10b, in batches of 700 to 5,000 | About 21,000 | 0 |
+| 327f0afc, with the strict rule on exits | About 16,000 | 2 |
+| eaecbef1 and later, with the workers' counts | 7,000 | 2 |
+| 8ed2d3f3, with the monitor and the key layout | 5,000 | 0 |
+| c1070145 | 16,000 | 0 |
+| Before b7feb5b3, from seed 13,000,000 | 19,000 | 5 |
 
 Each diagnosed violation led to a fix of the product, the oracle or a document, or to a known issue.
 
@@ -77,6 +84,8 @@ Each diagnosed violation led to a fix of the product, the oracle or a document, 
 An independent reviewer read each changed test and oracle. These remain weaker than they should be:
 
 - `RunSimulationTest` draws its failures from the random stream of its message delays, so protocol changes alter its regression seeds. Of 84, these inject other failures than at 0c36e30, and need directed scenarios: 567901, 1060419, 2006966, 2020287, 2078368, 3301939, 3318428, 3417668, 3576182, 3612680, 3663933, 4517298, 4614831 and 4625339.
+- The planner's estimate of a history's size counts a bucket's reads as one. That matches the measured rotation, but was not measured for larger buckets.
+- `FaultObserver`, `ProcessFaultTest` and `FaultWatchTest` can skip a case even if `CI` is set.
 - `DatabaseExampleTest` gives MariaDB at least 15 s and PostgreSQL 12.3 at least 30 s, since their examples use the rotation.
 - The simulator's oracle lets a hung agent delay a step for as long as that lasts in a local run, on the machine of a coordinator without a standby, and beside a long failure of another machine with the same role. It does not check a fault's lateness near a full disk, near most fixed faults, or near a failure of a coordinator, of its nodes' machines or of two recorders.
 - The random schedules never cut off several machines together, so they missed [a lost history](bugs/partition-at-first-start-forks-history.md). [1,500 such partitions](cut-off-agents.md) were run once, with fewer checks.

@@ -151,7 +151,7 @@ One unattended run on untuned kernels: `examples/fleet.yaml` with 800 workers an
 
 | Run | Transactions a second | To the verdict | Other figures | Commit |
 |---|---|---|---|---|
-| Six [clusters](clusters.md) of 9 nodes and 600 workers on 60 machines, for 150 s | **19,400** of 30,000, with the busiest node's machine 98% busy | 6.2 s | The workload starts after 35 s (target 60). Faults are applied at most 256 ms late (target 1 s) | `a49d916` |
+| Six [clusters](../docs/clusters.md) of 9 nodes and 600 workers on 60 machines, for 150 s | **19,400** of 30,000, with the busiest node's machine 98% busy | 6.2 s | The workload starts after 35 s (target 60). Faults are applied at most 256 ms late (target 1 s) | `a49d916` |
 
 ## Cold checks on one core, before key-ordered batches
 

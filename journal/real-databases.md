@@ -44,6 +44,26 @@ One of five runs of `examples/default-faults/postgresql.yaml` (seed 7104) had on
 
 A [public report](https://hackorum.dev/topics/139733) describes such write skews on 18.4, with the same kind of upsert. So the database is the likely cause. The run had no statement log, so the server's side is not confirmed.
 
+## A read-only anomaly on PostgreSQL 18
+
+With the rotation, one run of `examples/postgresql.yaml` (seed 830875001, on an overloaded machine) proved one `G2-item` of three transactions in the `hot` shape, among 67,265. PostgreSQL 18.6 commits that cycle at SERIALIZABLE without Isoproof too, in a table `t (id int PRIMARY KEY)` with the row 0:
+
+1. T2 inserts 1, and finds no row 2. T3 inserts 2.
+2. T3 commits, and gdb holds its backend at `ReleasePredicateLocks`. Its row is visible by then.
+3. T1 finds row 2. T2 commits. T3's backend resumes.
+4. T1 finds no row 1, and commits.
+
+| Experiment | Anomalies |
+|---|---|
+| These steps in psql | 11 of 11 |
+| Without holding T3 | 0 of 11: T1 aborts |
+| Eight libpq clients that race these steps for 60 s on two cores, without a debugger | 7 in 99,062 rounds |
+| Isoproof with `hot` alone, one node and no faults, on two cores | 0 in 530,415 transactions |
+
+By reading an older `predicate.c`, T2 gets `SXACT_FLAG_CONFLICT_OUT` only if T3 is already flagged as committed, and T3 then deletes the conflict because T2 has committed. The run's directory is gone, so that it had this cause is an inference. Other versions are untested, and it is not reported upstream.
+
+So the example's verdict is not certain under the rotation. Its long test runs `standard` alone, as it did before the rotation.
+
 ## Five Galera nodes
 
 - **Nodes that join at once can wedge.** In one of eight starts, the cluster never formed. n5 had asked for the write sets up to 2, three more nodes joined as number 3, and its snapshot was taken after that, so its cache lacked number 3. As the donor of n3 and n4 it then sent nothing. Both logged "node restart required", and kept running. Naming the first node in `wsrep_sst_donor` was rejected, because the setting would also govern every later transfer of that process. New nodes now join one at a time.
