@@ -2,7 +2,6 @@ package io.isoproof.workload;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectReader;
 import io.isoproof.transport.Json;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -31,8 +30,6 @@ public record WorkerCounts(
     List<NodeCounts> nodes) {
   /** The length of a record, and the shortest gap between commits that is always detected. */
   public static final long INTERVAL_MILLIS = 1_000;
-
-  private static final ObjectReader READER = Json.MAPPER.readerFor(WorkerCounts.class);
 
   /**
    * The time from one commit of an append to another, without a gap of {@link #INTERVAL_MILLIS}.
@@ -89,7 +86,9 @@ public record WorkerCounts(
 
   public static WorkerCounts decodeJson(String json) {
     try {
-      return READER.readValue(json);
+      // A static reader would lock the mapper during class initialization, which can deadlock
+      // virtual threads: those that wait for the class occupy every carrier thread.
+      return Json.MAPPER.readValue(json, WorkerCounts.class);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException("Invalid worker counts: " + e.getMessage(), e);
     }
