@@ -1,0 +1,64 @@
+package io.isoproof.api;
+
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * A fault on single nodes. Each method runs in the node's agent, concurrently for several nodes.
+ *
+ * <p>The three methods with a {@link NodeContext} are called for every node of a run whose schedule
+ * has this kind. They must be idempotent.
+ */
+public non-sealed interface NodeFaultType extends FaultType {
+  /**
+   * Applies the fault, and returns the evidence of its effect. A fault that stops or suspends its
+   * node must do so through {@code context}.
+   *
+   * @throws Exception if the effect is not confirmed. The fault then has no effect on this node,
+   *     and is undone.
+   */
+  String applyFault(FaultContext context) throws Exception;
+
+  /**
+   * Removes whatever exists of the fault, and returns the evidence, or an empty string. A node that
+   * the fault has stopped or suspended is started or resumed afterwards. It must be idempotent, and
+   * harmless after a partial application or none, and it may run in a restarted agent.
+   *
+   * @throws Exception if the fault may remain. It is then stuck, and the call is repeated.
+   */
+  default String undoFault(FaultContext context) throws Exception {
+    return "";
+  }
+
+  /**
+   * Returns what has ended the effect before the heal, if that is certain. The text continues "the
+   * fault ended when". It is called twice a second, also during {@link #undoFault}, and must return
+   * at once. Isoproof itself checks that a stopped or suspended node stays so.
+   */
+  default Optional<String> findLostEffect(FaultContext context) {
+    return Optional.empty();
+  }
+
+  /** Returns the shell command that undoes a stuck fault, or empty for {@code isoproof heal}. */
+  default Optional<String> formatUndoCommand(FaultContext context) {
+    return Optional.empty();
+  }
+
+  /**
+   * Runs before each start of a node, and before anything reads or writes its directory.
+   *
+   * @param firstStart whether the directory's content is then deleted and initialized
+   */
+  default void prepareNode(NodeContext context, boolean firstStart) throws IOException {}
+
+  /** Runs when a node passes its first readiness check of the run. */
+  default void completeNodeSetUp(NodeContext context) throws IOException {}
+
+  /**
+   * Removes what {@link #prepareNode} has set up, when the run or {@code isoproof heal} has stopped
+   * the node and collected its logs. After an exception, the run needs {@code isoproof heal}.
+   *
+   * @param deleteData whether the node's directory is then deleted
+   */
+  default void releaseNode(NodeContext context, boolean deleteData) throws IOException {}
+}
