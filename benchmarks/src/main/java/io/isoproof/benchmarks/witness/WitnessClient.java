@@ -2,6 +2,7 @@ package io.isoproof.benchmarks.witness;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.ListScan;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
 import io.isoproof.benchmarks.forwarding.ForwardingClient;
@@ -11,11 +12,24 @@ record WitnessClient(Client delegate, FingerprintSender sender, boolean pinned)
     implements ForwardingClient {
   @Override
   public void executeTransaction(Transaction transaction) throws Exception {
+    reportCall(transaction, () -> delegate.executeTransaction(transaction));
+  }
+
+  @Override
+  public void scanLists(ListScan scan) throws Exception {
+    reportCall(scan.getTransaction(), () -> delegate.scanLists(scan));
+  }
+
+  private interface DelegateCall {
+    void run() throws Exception;
+  }
+
+  private void reportCall(Transaction transaction, DelegateCall delegateCall) throws Exception {
     long call = Fingerprints.hashCall(transaction.getOperations());
     reportEvent(call, transaction);
     EventKind outcome = EventKind.INDETERMINATE;
     try {
-      delegate.executeTransaction(transaction);
+      delegateCall.run();
       outcome = EventKind.OK;
     } catch (Exception e) {
       if (classifyError(e, transaction) == ErrorOutcome.FAILED) {

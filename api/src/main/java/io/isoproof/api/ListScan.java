@@ -1,0 +1,132 @@
+package io.isoproof.api;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bulk read of the final sweep, which visits the rows of one query as the driver returns them, in
+ * any order. It stores them as the results of a read-only transaction. A key without a row has an
+ * empty list. Owned by the thread that runs it.
+ */
+public final class ListScan {
+  /** A range may hold this many times the requested keys, and still count as dense. */
+  private static final int MAX_RANGE_FACTOR = 2;
+
+  private static final long[] NO_ELEMENTS = {};
+
+  private final Transaction transaction;
+  private final MicroOperation.Read[] reads;
+  private final long[] keys;
+  private final boolean[] visited;
+  private int nextIndex;
+  private @Nullable String unexpectedKey;
+
+  /**
+   * Creates a scan that sets the results of {@code transaction}.
+   *
+   * @param transaction reads one or more distinct keys, and does nothing else
+   */
+  public ListScan(Transaction transaction) {
+    List<MicroOperation> operations = transaction.getOperations();
+    if (operations.isEmpty() || !transaction.isReadOnly()) {
+      throw new IllegalArgumentException("transaction must have one or more reads, and no append");
+    }
+    this.transaction = transaction;
+    reads = operations.toArray(new MicroOperation.Read[0]);
+    Arrays.sort(reads, Comparator.comparingLong(MicroOperation.Read::key));
+    keys = new long[reads.length];
+    visited = new boolean[reads.length];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = reads[index].key();
+      if (index > 0 && keys[index] == keys[index - 1]) {
+        throw new IllegalArgumentException("transaction reads key " + keys[index] + " twice");
+      }
+    }
+  }
+
+  /** Returns the transaction, for {@link Transaction#setNode} and the like. */
+  public Transaction getTransaction() {
+    return transaction;
+  }
+
+  /** Returns the keys in ascending order, without copying them. */
+  public long[] getKeys() {
+    return keys;
+  }
+
+  public long getFirstKey() {
+    return keys[0];
+  }
+
+  public long getLastKey() {
+    return keys[keys.length - 1];
+  }
+
+  /**
+   * Returns whether one range query from the first to the last key is the cheaper way to read them.
+   * The scan then ignores the other rows of that range.
+   */
+  public boolean isDenseRange() {
+    return keys.length > 1
+        && Long.compareUnsigned(getLastKey() - getFirstKey(), (long) MAX_RANGE_FACTOR * keys.length)
+            < 0;
+  }
+
+  /** Visits an intact row, without copying {@code elements}. */
+  public void visitList(long key, long[] elements) {
+    MicroOperation.Read read = visitRow(key);
+    if (read != null) {
+      read.setResult(elements);
+    }
+  }
+
+  /**
+   * Visits a row, and returns the read on which the caller must set its list or report corruption.
+   * Returns null if the row is to be skipped, because {@code key} was not requested or has a row
+   * already. The scan reports such rows as corruption itself, but for those of a dense range.
+   */
+  public MicroOperation.@Nullable Read visitRow(long key) {
+    int index = findIndex(key);
+    if (index < 0) {
+      if (!isDenseRange() || key < getFirstKey() || key > getLastKey()) {
+        visitUnexpectedKey(key);
+      }
+      return null;
+    }
+    nextIndex = index + 1;
+    if (visited[index]) {
+      reads[index].reportCorruption("the key has a second row");
+      return null;
+    }
+    visited[index] = true;
+    return reads[index];
+  }
+
+  /** Visits a row whose stored {@code key} was not requested, or is no 64-bit integer. */
+  public void visitUnexpectedKey(@Nullable Object key) {
+    if (unexpectedKey == null) {
+      unexpectedKey = String.valueOf(key);
+    }
+  }
+
+  /** Call this after the last row. It sets the results of the keys that had none. */
+  public void finishRows() {
+    for (int index = 0; index < reads.length; index++) {
+      if (!visited[index]) {
+        reads[index].setResult(NO_ELEMENTS);
+      }
+    }
+    if (unexpectedKey != null) {
+      reads[0].reportCorruption("the query returned another key: " + unexpectedKey);
+    }
+  }
+
+  /** Rows usually ascend, so the next key is tried before a search. */
+  private int findIndex(long key) {
+    return nextIndex < keys.length && keys[nextIndex] == key
+        ? nextIndex
+        : Arrays.binarySearch(keys, key);
+  }
+}
