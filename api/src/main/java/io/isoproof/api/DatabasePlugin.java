@@ -49,6 +49,26 @@ public interface DatabasePlugin {
     return getDefaultConsistencyModel(options);
   }
 
+  /**
+   * Returns the patterns of the {@linkplain Query queries} that this plugin's clients, pinned ones
+   * included, can answer. The keys of other patterns are read one at a time.
+   *
+   * @param options the cluster's options of scope {@code TEST}
+   */
+  default Set<ReadPattern> getReadPatterns(Map<String, String> options) {
+    return Set.of();
+  }
+
+  /**
+   * Returns whether clients call {@link Transaction#pauseBefore} before each operation, as the
+   * shape {@code long} requires. The timeout of such a client includes the pauses.
+   *
+   * @param options the cluster's options of scope {@code TEST}
+   */
+  default boolean supportsPauses(Map<String, String> options) {
+    return false;
+  }
+
   /** Returns how many consecutive ports a node uses, starting at {@link Node#port()}. */
   default int getPortCount() {
     return 1;

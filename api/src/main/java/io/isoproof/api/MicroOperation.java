@@ -1,5 +1,6 @@
 package io.isoproof.api;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -29,16 +30,60 @@ public sealed interface MicroOperation {
     public static final int MAX_ELEMENT_COUNT = 100_000;
 
     private final long key;
+    private final @Nullable Query query;
+    private final Duration pause;
     private long @Nullable [] result;
+    private boolean hasMissingRow;
     private @Nullable String corruption;
 
     public Read(long key) {
+      this(key, null, Duration.ZERO);
+    }
+
+    /** Creates a read that follows {@code pause}; see {@link Transaction#pauseBefore}. */
+    public Read(long key, Duration pause) {
+      this(key, null, pause);
+    }
+
+    Read(long key, Query query) {
+      this(key, query, Duration.ZERO);
+    }
+
+    private Read(long key, @Nullable Query query, Duration pause) {
       this.key = key;
+      this.query = query;
+      this.pause = pause;
     }
 
     @Override
     public long key() {
       return key;
+    }
+
+    /**
+     * Returns the query that answers this read, or null for a read by key. A plugin gets only
+     * queries of its {@link DatabasePlugin#getReadPatterns}.
+     */
+    public @Nullable Query getQuery() {
+      return query;
+    }
+
+    /**
+     * Returns how long the open transaction stays idle before this read. It is zero in a first
+     * operation, in a query, and unless the plugin {@link DatabasePlugin#supportsPauses}.
+     */
+    public Duration getPause() {
+      return pause;
+    }
+
+    /** Returns whether this read's query returned no row for the key. */
+    public boolean hasMissingRow() {
+      return hasMissingRow && result != null && result.length == 0;
+    }
+
+    void setMissingRow() {
+      setResult();
+      hasMissingRow = true;
     }
 
     /** Sets the list that was read, without copying it. A missing key has no elements. */
