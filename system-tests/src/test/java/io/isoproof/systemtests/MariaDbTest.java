@@ -264,6 +264,47 @@ class MariaDbTest {
   }
 
   @Test
+  void replicaThatLosesReadOnlyGetsNoWritesUntilItIsPromoted() throws Exception {
+    try (var cluster = new LoopbackCluster("mariadb", 2, directory)) {
+      for (int index = 0; index < 2; index++) {
+        cluster.setOption(
+            "server-arguments",
+            "--skip-grant-tables --wsrep-on=OFF --wsrep-provider=none --log-bin=binlog --server-id="
+                + (index + 1));
+        cluster.startSelectedNodes(List.of(cluster.getNode(index)));
+      }
+      cluster.awaitReadiness();
+      cluster.executeSql(1, "SET GLOBAL read_only = 1");
+      cluster.executeSql(
+          1,
+          "CHANGE MASTER TO master_host = '127.0.0.1', master_user = 'root', master_port = "
+              + cluster.getNode(0).port());
+      cluster.executeSql(1, "START SLAVE");
+      cluster.setUpDatabase();
+
+      cluster.executeSql(1, "SET GLOBAL read_only = 0");
+
+      assertThat(findWriteNode(cluster, 1)).isEqualTo(cluster.getNode(0));
+      assertThat(cluster.getDatabase().findPrimaries()).containsExactly(cluster.getNode(0));
+      cluster.killNode(0);
+      assertThat(catchException(() -> findWriteNode(cluster, 1))).isInstanceOf(SQLException.class);
+      cluster.executeSql(1, "STOP SLAVE");
+      assertThat(findWriteNode(cluster, 1)).isEqualTo(cluster.getNode(1));
+    }
+  }
+
+  /** Returns the node that runs an append for a worker in a new process. */
+  private static Node findWriteNode(LoopbackCluster cluster, int assignedIndex) throws Exception {
+    Node assignedNode = cluster.getNode(assignedIndex);
+    Transaction transaction = new Transaction(List.of(new Append(1, 1)), assignedNode);
+    try (Database database = cluster.attachDatabase("test");
+        Client client = database.openClient(assignedNode, LoopbackCluster.TIMEOUT)) {
+      client.executeTransaction(transaction);
+    }
+    return transaction.getNode();
+  }
+
+  @Test
   @ExtendedTest
   void serverWithInnoDbReadOnlyIsNoPrimary() throws Exception {
     try (var cluster = new LoopbackCluster("mariadb", 1, directory)) {

@@ -7,13 +7,16 @@ import java.util.Set;
 /**
  * The state and the capabilities of the server behind one connection.
  *
- * @param replica whether it is configured to refuse writes
  * @param beginStatements start each transaction, with its isolation level and every other setting.
  *     A connection pooler may run each transaction in another server session.
  * @param abortStates the SQLSTATE codes that, as the reply to COMMIT, prove an abort
  */
 public record ServerProfile(
-    boolean replica, List<String> beginStatements, Set<String> abortStates) {
+    WriteAccess writeAccess, List<String> beginStatements, Set<String> abortStates) {
+  public boolean isReadOnly() {
+    return writeAccess == WriteAccess.NONE;
+  }
+
   /** Returns whether {@code error}, as the reply to COMMIT, proves an abort. */
   public boolean isCommitRejection(SQLException error) {
     return error.getSQLState() != null && abortStates.contains(error.getSQLState());

@@ -12,7 +12,7 @@ record SqlClient(SqlDialect dialect, SqlSession writeSession, SqlSession readSes
   @Override
   public void executeTransaction(Transaction transaction) throws SQLException {
     SqlSession session = selectSession(transaction);
-    if (session.getServer().replica()) {
+    if (session.getServer().isReadOnly()) {
       transaction.markOnReplica();
     }
     try {

@@ -41,8 +41,9 @@ public final class SqlDatabase implements Database {
   private final Routing routing;
   private final String tableName;
   private final boolean attached;
+  private final PrimarySelector primarySelector;
 
-  /** Each node's role at the latest connection to it. */
+  /** Each node's role at the latest attempt to use it as a primary. */
   private final Map<Node, Role> roles = new ConcurrentHashMap<>();
 
   /** In the order in which nodes are tried for writes. */
@@ -60,6 +61,7 @@ public final class SqlDatabase implements Database {
     writableNodes = routing == Routing.FIRST_NODE ? List.of(nodes.getFirst()) : nodes;
     tableName = CommonOptions.getTableName(cluster);
     attached = CommonOptions.isAttached(cluster);
+    primarySelector = new PrimarySelector(writableNodes.size(), this::inspectNodes);
   }
 
   @Override
@@ -102,7 +104,7 @@ public final class SqlDatabase implements Database {
     for (Node node : candidates) {
       try {
         SqlSession session = openSession(node, timeout);
-        if (!session.getServer().replica()) {
+        if (confirmPrimary(session)) {
           return session;
         }
         session.close();
@@ -120,9 +122,28 @@ public final class SqlDatabase implements Database {
   }
 
   private SqlSession openSession(Node node, Duration timeout) throws SQLException {
-    SqlSession session = new SqlSession(dialect, node, tableName, timeout);
-    roles.put(node, session.getServer().replica() ? Role.REPLICA : Role.PRIMARY);
-    return session;
+    return new SqlSession(dialect, node, tableName, timeout);
+  }
+
+  private boolean confirmPrimary(SqlSession session) {
+    boolean isPrimary =
+        primarySelector.isPrimary(session.getNode(), session.getServer().writeAccess());
+    roles.put(session.getNode(), isPrimary ? Role.PRIMARY : Role.REPLICA);
+    return isPrimary;
+  }
+
+  /** Returns the access of each of the {@link #writableNodes} that is reachable. */
+  private Map<Node, WriteAccess> inspectNodes() {
+    Map<Node, WriteAccess> accessByNode = new ConcurrentHashMap<>();
+    NodeProbe.selectNodes(
+        writableNodes,
+        node -> {
+          try (SqlSession session = openSession(node, NodeProbe.TIMEOUT)) {
+            accessByNode.put(node, session.getServer().writeAccess());
+            return true;
+          }
+        });
+    return Map.copyOf(accessByNode);
   }
 
   @Override
@@ -159,7 +180,7 @@ public final class SqlDatabase implements Database {
     List<Node> primaries = new ArrayList<>();
     for (Node node : writableNodes) {
       try (SqlSession session = openSession(node, DDL_TIMEOUT)) {
-        if (!session.getServer().replica()) {
+        if (!session.getServer().isReadOnly()) {
           primaries.add(node);
         }
       }
@@ -177,7 +198,12 @@ public final class SqlDatabase implements Database {
   @Override
   public List<Node> findPrimaries() {
     return NodeProbe.selectNodes(
-        writableNodes, node -> isReady(node) && getRole(node) == Role.PRIMARY);
+        writableNodes,
+        node -> {
+          try (SqlSession session = openSession(node, NodeProbe.TIMEOUT)) {
+            return session.isServerRecovered(dialect) && confirmPrimary(session);
+          }
+        });
   }
 
   /** Leaves out the nodes of lost machines, so that nothing waits for them. */

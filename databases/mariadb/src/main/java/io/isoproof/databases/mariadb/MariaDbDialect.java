@@ -5,6 +5,7 @@ import io.isoproof.api.Node;
 import io.isoproof.databases.jdbc.ServerProfile;
 import io.isoproof.databases.jdbc.SqlDialect;
 import io.isoproof.databases.jdbc.SqlOptions;
+import io.isoproof.databases.jdbc.WriteAccess;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -89,7 +90,7 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
             statement,
             """
             SHOW GLOBAL VARIABLES WHERE variable_name IN ('read_only', 'innodb_read_only',
-              'tx_read_only', 'transaction_read_only', 'wsrep_sync_wait',
+              'tx_read_only', 'transaction_read_only', 'wsrep_on', 'wsrep_sync_wait',
               'innodb_snapshot_isolation', 'innodb_lock_wait_timeout', 'idle_transaction_timeout')
             """);
     // These servers have no variables of transaction scope. Their proxies track session variables.
@@ -112,7 +113,24 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
     beginStatements.add("START TRANSACTION");
     // No reply to COMMIT proves an abort. InnoDB alone reports conflicts before the commit, and
     // Galera can answer ER_LOCK_DEADLOCK for a transaction that it has replicated.
-    return new ServerProfile(isReplica, beginStatements, Set.of());
+    return new ServerProfile(
+        isReplica ? WriteAccess.NONE : inspectWritableServer(statement, variables),
+        beginStatements,
+        Set.of());
+  }
+
+  /** MySQL lacks {@code Slaves_running}, and does not show an ordinary user that it replicates. */
+  private WriteAccess inspectWritableServer(Statement statement, Map<String, String> variables)
+      throws SQLException {
+    if (cluster.nodes().size() == 1
+        || "ON".equals(variables.get("wsrep_on"))
+        || Boolean.parseBoolean(cluster.getOption(MariaDbPlugin.MULTI_PRIMARY))) {
+      return WriteAccess.PRIMARY;
+    }
+    return queryValues(statement, "SHOW GLOBAL STATUS LIKE 'Slaves_running'").values().stream()
+            .allMatch("0"::equals)
+        ? WriteAccess.UNCONFIRMED
+        : WriteAccess.REPLICATING;
   }
 
   /** A Galera node accepts connections while it joins, and outside the primary component. */
@@ -133,8 +151,8 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
   }
 
   /**
-   * A replica accepts writes by default, and one that conflicts stops its replication. The server
-   * does not show an ordinary user that it is a replica, so the test file must rule that out.
+   * A replica accepts writes by default, and one that conflicts stops its replication. Not every
+   * server shows an ordinary user that it is a replica, so the test file must rule that out.
    */
   @Override
   public void requireMultiplePrimaries(List<Node> primaries) throws SQLException {

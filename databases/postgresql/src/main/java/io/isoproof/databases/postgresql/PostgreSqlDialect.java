@@ -5,6 +5,7 @@ import io.isoproof.api.Node;
 import io.isoproof.databases.jdbc.ServerProfile;
 import io.isoproof.databases.jdbc.SqlDialect;
 import io.isoproof.databases.jdbc.SqlOptions;
+import io.isoproof.databases.jdbc.WriteAccess;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -81,6 +82,7 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
   }
 
   ServerProfile createProfile(String version, boolean replica, Duration timeout) {
+    WriteAccess access = replica ? WriteAccess.NONE : WriteAccess.PRIMARY;
     String level = SqlOptions.formatIsolationLevel(cluster);
     // A replica refuses SERIALIZABLE. At that level, it gets only the pinned reads of the sweep.
     String setIsolation =
@@ -88,10 +90,10 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
             + (replica && level.equals("SERIALIZABLE") ? "REPEATABLE READ" : level);
     if (!POSTGRESQL_VERSION.matcher(version).matches()) {
       // Another server may lack PostgreSQL's settings, and may commit despite any error.
-      return new ServerProfile(replica, List.of(setIsolation), Set.of());
+      return new ServerProfile(access, List.of(setIsolation), Set.of());
     }
     return new ServerProfile(
-        replica,
+        access,
         List.of(
             setIsolation,
             "SET LOCAL lock_timeout = " + timeout.toMillis(),
