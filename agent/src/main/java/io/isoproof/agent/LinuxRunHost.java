@@ -137,7 +137,8 @@ final class LinuxRunHost implements RunHost {
         new File(configuration.directory()).getUsableSpace(),
         CpuTimes.readMachineTimes(),
         processes.getLogFollower().listMatches(),
-        network.getUndeclaredPorts());
+        network.getUndeclaredPorts(),
+        processes.getVolumes().listAlmostFullNodes());
   }
 
   @Override
@@ -184,6 +185,11 @@ final class LinuxRunHost implements RunHost {
   @Override
   public void archiveNodes(List<String> names, boolean deleteData) {
     processes.archiveNodes(names, deleteData);
+  }
+
+  @Override
+  public void releaseVolumes() throws IOException {
+    processes.getVolumes().releaseVolumes();
   }
 
   @Override

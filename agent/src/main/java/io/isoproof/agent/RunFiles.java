@@ -77,6 +77,7 @@ record RunFiles(Path root) {
   private static boolean isServed(Path root, Path path) {
     return path.startsWith(root)
         && !path.startsWith(root.resolve(RunDirectory.AGENTS))
-        && !path.startsWith(root.resolve(RunDirectory.NODES));
+        && !path.startsWith(root.resolve(RunDirectory.NODES))
+        && !path.startsWith(root.resolve(RunDirectory.VOLUMES));
   }
 }

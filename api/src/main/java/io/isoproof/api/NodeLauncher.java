@@ -27,6 +27,14 @@ public interface NodeLauncher {
     return List.of();
   }
 
+  /**
+   * Returns the node's files that no power loss survives, such as those in {@code /dev/shm}. The
+   * fault {@code power-loss} deletes them.
+   */
+  default List<Path> getVolatileFiles(Node node, Path directory) {
+    return List.of();
+  }
+
   /** Returns whether the programs refuse to run with user ID 0. */
   default boolean requiresUnprivilegedUser() {
     return false;

@@ -15,6 +15,8 @@ public enum Prerequisite {
   NAMESPACES("unshare --map-root-user --net --mount mount -t tmpfs tmpfs /tmp"),
   IPROUTE("PATH=$PATH:/usr/sbin:/sbin; command -v ip"),
   NFTABLES("PATH=$PATH:/usr/sbin:/sbin; command -v nft"),
+  LOOP_DEVICES(
+      "PATH=$PATH:/usr/sbin:/sbin; test $(id -u) = 0 && losetup --find && command -v mkfs.ext4"),
   ROOT("test $(id -u) = 0");
 
   private final String probeCommand;

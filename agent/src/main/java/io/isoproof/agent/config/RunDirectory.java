@@ -7,6 +7,7 @@ public record RunDirectory(Path root) {
   public static final String AGENTS = "agents";
   public static final String LOGS = "logs";
   public static final String NODES = "nodes";
+  public static final String VOLUMES = "volumes";
 
   /** Rejects a {@code value} that is unsafe as a file name. */
   public static void checkName(String parameter, String value) {
@@ -22,6 +23,11 @@ public record RunDirectory(Path root) {
 
   public Path resolveNode(String name) {
     return root.resolve(NODES, name);
+  }
+
+  /** Returns the directory of the images that an agent mounts on its nodes' directories. */
+  public Path resolveVolumes(String agentName) {
+    return root.resolve(VOLUMES, agentName);
   }
 
   public Path resolveRecorder(String name) {

@@ -73,6 +73,16 @@ final class LogFileSet implements Closeable {
     detachedCursors.merge(cursor, mayHaveUnreadLines, Boolean::logicalOr);
   }
 
+  /** Closes all files. The next update continues at their cursors, where those still exist. */
+  void detachFiles() throws IOException {
+    getFiles().forEach(file -> restoreCursor(file.getCursor(), file.isBehind()));
+    try {
+      close();
+    } finally {
+      filesByKey.clear();
+    }
+  }
+
   Collection<LogFile> getFiles() {
     return filesByKey.values();
   }

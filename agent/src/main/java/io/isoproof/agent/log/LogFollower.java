@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -72,6 +73,15 @@ public final class LogFollower {
       logsByNode.put(node, logs);
     }
     logs.readBeforeStart(POLL_TIMEOUT);
+  }
+
+  /** Closes the logs of {@code node}, whose file system fails, until {@link #resumeNode}. */
+  public void suspendNode(String node) {
+    Optional.ofNullable(logsByNode.get(node)).ifPresent(logs -> logs.suspendReading(POLL_TIMEOUT));
+  }
+
+  public void resumeNode(String node) {
+    Optional.ofNullable(logsByNode.get(node)).ifPresent(NodeLogs::resumeReading);
   }
 
   /** Reads the new lines, and returns whether they have a new match. Call it periodically. */

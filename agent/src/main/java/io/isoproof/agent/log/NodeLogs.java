@@ -74,6 +74,7 @@ final class NodeLogs {
   private boolean logFileFound;
   private @Nullable String gap;
   private boolean closed;
+  private volatile boolean suspended;
 
   /** Continues from {@code stateFile}, if it exists. */
   NodeLogs(
@@ -166,6 +167,9 @@ final class NodeLogs {
       if (closed) {
         return createStatus("the run has ended on its agent");
       }
+      if (suspended) {
+        return createStatus("its volume is not mounted");
+      }
       return createStatus(readFiles(() -> System.nanoTime() - deadlineNanos > 0, isLogComplete));
     } catch (IOException | UncheckedIOException | PatternSyntaxException e) {
       return createStatus("cannot read its logs: " + source.redactSecrets(e.toString()));
@@ -184,6 +188,24 @@ final class NodeLogs {
         lock.unlock();
       }
     }
+  }
+
+  /** Reads the logs for at most about {@code timeout}, and closes them until they are resumed. */
+  void suspendReading(Duration timeout) {
+    lock.lock();
+    try {
+      readLogs(timeout, false);
+      suspended = true;
+      files.detachFiles();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot close the logs of {}: {}", node, e.toString());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void resumeReading() {
+    suspended = false;
   }
 
   private boolean acquireLock(Duration timeout) {

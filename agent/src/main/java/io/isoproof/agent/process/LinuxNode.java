@@ -9,6 +9,7 @@ import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.protocol.AgentRequest.StartProcess;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.volume.NodeVolume;
 import io.isoproof.api.NodeCommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
 
   private final ExitFile exitFile;
   private final PortOwners portOwners;
+  private final @Nullable NodeVolume volume;
   private volatile @Nullable NodeTree tree;
 
   /** The monitor of the next launch, if it has been started in advance. */
@@ -45,8 +47,9 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   /** Null until this agent incarnation has asked the plugin for it. */
   private @Nullable List<String> stopCommand;
 
-  LinuxNode(Context context, int port) throws IOException {
+  LinuxNode(Context context, int port, @Nullable NodeVolume volume) throws IOException {
     super(context);
+    this.volume = volume;
     exitFile = new ExitFile(context.recordFile().resolveSibling(name + EXIT_FILE_SUFFIX));
     portOwners = new PortOwners(port);
     tree =
@@ -109,6 +112,9 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
     MonitorProcess monitor = takeMonitor(); // It starts while the plugin prepares the node.
     NodePlan plan;
     try {
+      if (volume != null) {
+        volume.prepareStart(firstStart);
+      }
       plan = planner.planNode(name, firstStart);
     } catch (IOException | RuntimeException e) {
       monitor.discardMonitor();
@@ -240,12 +246,28 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
 
   @Override
   public void markReady() throws IOException {
-    planner.resolveNodeDirectory(name).assignToRun();
+    if (volume != null && !hasRunDirectory()) {
+      volume.syncFiles(); // Initialization commands do not sync what they write.
+    }
+    resolveIdentityDirectory().assignToRun();
   }
 
   @Override
   public boolean hasRunDirectory() {
-    return planner.resolveNodeDirectory(name).belongsToRun();
+    return resolveIdentityDirectory().belongsToRun() && (volume == null || volume.exists());
+  }
+
+  /** No fault on a volume may remove the identity file, so that is beside the image. */
+  private NodeDirectory resolveIdentityDirectory() {
+    NodeDirectory directory = planner.resolveNodeDirectory(name);
+    return volume == null
+        ? directory
+        : new NodeDirectory(volume.getImageDirectory(), directory.runId());
+  }
+
+  @Override
+  public NodeVolume getVolume() throws IOException {
+    return volume == null ? super.getVolume() : volume;
   }
 
   @Override

@@ -40,6 +40,7 @@ public final class LinuxProcesses {
   private final PendingRedactions pendingRedactions;
   private final NodeLogFiles logFiles;
   private final LogFollower logFollower;
+  private final NodeVolumes volumes;
   private final PreparationCommands preparations;
   private final LaunchPlanner planner;
   private final UsageSampler usageSampler = new UsageSampler();
@@ -62,6 +63,7 @@ public final class LinuxProcesses {
             stateDirectory.resolve("log-cursors"),
             settings.getPublicAssignment().logPatterns(),
             settings::getCrashLogPatterns);
+    volumes = new NodeVolumes(configuration.name(), logFiles, logFollower);
     preparations = new PreparationCommands(runDirectory, stateDirectory.resolve("preparations"));
     NodePlanner nodePlanner =
         new NodePlanner(
@@ -175,7 +177,7 @@ public final class LinuxProcesses {
     if (node == null) {
       return new HarnessProcess(context, lineConsumer);
     }
-    LinuxNode process = new LinuxNode(context, node.port());
+    LinuxNode process = new LinuxNode(context, node.port(), volumes.findVolume(name).orElse(null));
     network.registerNode(node, process);
     return process;
   }
@@ -186,6 +188,10 @@ public final class LinuxProcesses {
 
   public LogFollower getLogFollower() {
     return logFollower;
+  }
+
+  public NodeVolumes getVolumes() {
+    return volumes;
   }
 
   /** Copies each node's log files to the log directory, then optionally deletes its data. */
@@ -201,6 +207,7 @@ public final class LinuxProcesses {
       try {
         logFiles.copyLogFiles(name);
         if (deleteData && names.contains(name)) {
+          volumes.deleteVolume(name);
           DurableFiles.deleteRecursively(runDirectory.resolveNode(name));
         }
       } catch (IOException e) {

@@ -66,7 +66,8 @@ record NodeLogFiles(
     return askLogFiles(name);
   }
 
-  private List<Path> askLogFiles(String name) throws IOException {
+  /** Needs no secret, unlike {@link #listLogFiles}. */
+  List<Path> askLogFiles(String name) throws IOException {
     RunAssignment run = settings.getPublicAssignment();
     Node node = run.toClusterNode(run.getNode(name));
     Path directory = runDirectory.resolveNode(name);

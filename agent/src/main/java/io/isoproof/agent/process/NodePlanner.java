@@ -69,7 +69,10 @@ final class NodePlanner {
     logFiles.recordSecrets(name);
     logFollower.prepareStart(name, firstStart);
     if (firstStart) {
-      DurableFiles.deleteRecursively(directory); // Left by an initialization that was interrupted.
+      // Left by mkfs.ext4, or by an initialization that was interrupted.
+      for (Path entry : DurableFiles.listDirectory(directory)) {
+        DurableFiles.deleteRecursively(entry);
+      }
       Files.createDirectories(directory);
       if (launcher.getUserName().isPresent()) {
         user.verifyAccess(launcher.getUserName().get(), directory);

@@ -73,7 +73,8 @@ public final class PluginSettings {
             run.clockOffsetsEnabled(),
             run.clusterOptions().stream().map(this::selectOverrides).toList(),
             run.logPatterns(),
-            run.optionRequirements());
+            run.optionRequirements(),
+            run.volumeBytes());
     this.awaitingSecrets = awaitingSecrets;
     acceptSecretOptions(configured);
     acceptSecrets(run);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param machineCpuTimes null if the agent does not measure them
  * @param logMatches all that were found in the run
  * @param undeclaredPorts on a fleet, each node's listening ports that its plugin does not declare
+ * @param almostFullNodes the nodes whose own files have left little space on their volumes
  */
 public record AgentStatus(
     List<ProcessStatus> processes,
@@ -22,13 +23,14 @@ public record AgentStatus(
     long freeDiskBytes,
     @Nullable CpuTimes machineCpuTimes,
     List<LogMatch> logMatches,
-    Map<String, SortedSet<Integer>> undeclaredPorts) {
+    Map<String, SortedSet<Integer>> undeclaredPorts,
+    List<String> almostFullNodes) {
   public AgentStatus(
       List<ProcessStatus> processes,
       List<FaultStatus> activeFaults,
       long freeDiskBytes,
       @Nullable CpuTimes machineCpuTimes,
       List<LogMatch> logMatches) {
-    this(processes, activeFaults, freeDiskBytes, machineCpuTimes, logMatches, Map.of());
+    this(processes, activeFaults, freeDiskBytes, machineCpuTimes, logMatches, Map.of(), List.of());
   }
 }

@@ -23,6 +23,7 @@ import java.util.Optional;
  *     clusters have equal, consecutive parts of the nodes.
  * @param logPatterns the regular expressions of {@code health.log-patterns}
  * @param optionRequirements what an agent's local options must satisfy before it connects to a node
+ * @param volumeBytes the size of each node's volume, or 0 if no fault needs volumes
  */
 public record RunAssignment(
     String pluginName,
@@ -31,7 +32,8 @@ public record RunAssignment(
     boolean clockOffsetsEnabled,
     List<Map<String, String>> clusterOptions,
     List<String> logPatterns,
-    List<OptionRequirement> optionRequirements) {
+    List<OptionRequirement> optionRequirements,
+    long volumeBytes) {
   private static final int MAX_RUN_ID_LENGTH = 32;
 
   public RunAssignment {
@@ -53,7 +55,8 @@ public record RunAssignment(
         clockOffsetsEnabled,
         List.of(Map.of()),
         List.of(),
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Returns this assignment with {@code options} in place of the common ones. */
@@ -65,7 +68,8 @@ public record RunAssignment(
         clockOffsetsEnabled,
         clusterOptions,
         logPatterns,
-        optionRequirements);
+        optionRequirements,
+        volumeBytes);
   }
 
   /** Returns one cluster as its plugin sees it: with its own run ID, and node indexes from 0. */
@@ -122,7 +126,8 @@ public record RunAssignment(
         clockOffsetsEnabled,
         clusterOptions,
         logPatterns,
-        optionRequirements);
+        optionRequirements,
+        volumeBytes);
   }
 
   public Optional<Node> findNode(String name) {

@@ -402,7 +402,7 @@ final class ActiveRun {
         LOGGER.info("Ending run {}", getAssignment().runId());
         RunCompletion completion = endedRuns.addEnd(end.get()).completion();
         statuses = healAndStop(!end.get().leaveNodesRunning(), deleteNodeData);
-        releaseMachine();
+        releaseMachine(!end.get().leaveNodesRunning());
         if (completion != RunCompletion.UNFINISHED) {
           deleteWatermarks();
         }
@@ -471,13 +471,21 @@ final class ActiveRun {
     }
   }
 
-  private void releaseMachine() {
+  private void releaseMachine(boolean areNodesStopped) {
     reportSender.stopReports();
     boolean clean = !supervisor.hasLiveProcess() && faults.getActiveFaults().isEmpty();
     try {
       runHost.getNetworkFaults().removeAllRules();
     } catch (IOException e) {
       LOGGER.error("Cannot remove the run's firewall rules: {}", e.getMessage());
+      clean = false;
+    }
+    try {
+      if (areNodesStopped || !supervisor.hasLiveProcess()) {
+        runHost.releaseVolumes();
+      }
+    } catch (IOException e) {
+      LOGGER.error("Cannot release the nodes' volumes: {}", e.getMessage());
       clean = false;
     }
     try {

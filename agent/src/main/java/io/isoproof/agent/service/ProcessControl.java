@@ -4,6 +4,7 @@ import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.protocol.AgentRequest.StartProcess;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.agent.volume.NodeVolume;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -99,6 +100,11 @@ public interface ProcessControl {
 
   /** Returns whether the node's directory is still the one of the last {@link #markReady}. */
   boolean hasRunDirectory();
+
+  /** Returns the volume that holds the node's directory. */
+  default NodeVolume getVolume() throws IOException {
+    throw new IOException("it has no volume");
+  }
 
   /** Returns whether the exited node was killed together with the harness, as in a reboot. */
   boolean hasDiedWithMachine() throws IOException;

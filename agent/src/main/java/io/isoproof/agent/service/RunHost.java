@@ -82,6 +82,9 @@ public interface RunHost {
   /** Collects the log files of the named nodes, then optionally deletes their data. */
   void archiveNodes(List<String> names, boolean deleteData);
 
+  /** Unmounts the volumes of the stopped nodes, and fails if a loop device remains. */
+  default void releaseVolumes() throws IOException {}
+
   /**
    * Records the end of the run.
    *

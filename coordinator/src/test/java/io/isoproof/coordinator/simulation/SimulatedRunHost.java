@@ -152,7 +152,8 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
         readRemainingLogs(Duration.ZERO).stream()
             .flatMap(status -> status.matches().stream())
             .toList(),
-        undeclaredPorts);
+        undeclaredPorts,
+        List.of());
   }
 
   @Override

@@ -32,7 +32,8 @@ public record RunDescription(String runId, TestConfiguration configuration, Plac
         offsetsClocks,
         configuration.database().clusterOptions(),
         configuration.health().logPatterns(),
-        optionRequirements);
+        optionRequirements,
+        0);
   }
 
   private List<Node> listNodes() {
