@@ -42,7 +42,8 @@ class AttachedDatabaseTest {
       var read = new MicroOperation.Read(1);
       executeOperation(otherData, server.getNode(), read);
       assertThat(read.getResult()).containsExactly(Long.MIN_VALUE);
-      assertThat(server.listTables()).containsExactly("isoproof_other");
+      assertThat(server.listTables())
+          .containsExactlyInAnyOrder("isoproof_other", "isoproof_other_index");
     }
   }
 
@@ -61,7 +62,8 @@ class AttachedDatabaseTest {
         ownData.tearDown();
         otherSession.commitTransaction();
 
-        assertThat(server.listTables()).containsExactly("isoproof_other");
+        assertThat(server.listTables())
+            .containsExactlyInAnyOrder("isoproof_other", "isoproof_other_index");
       }
     }
   }

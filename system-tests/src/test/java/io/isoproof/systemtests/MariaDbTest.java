@@ -65,7 +65,8 @@ class MariaDbTest {
       String parameters =
           "serverRsaPublicKeyFile=" + cluster.createDirectory(node) + "/data/public_key.pem";
       cluster.setOption("connection-parameters", parameters);
-      cluster.awaitReadiness();
+      cluster.awaitSetUp();
+      QueryPlanTest.verifyQueries(cluster);
 
       try (TestRun run =
           cluster.startRun(
@@ -254,11 +255,14 @@ class MariaDbTest {
       }
 
       cluster.executeSql(1, "SET GLOBAL tx_read_only = 0");
-      cluster.executeSql(1, "CREATE TABLE " + LoopbackCluster.TABLE + " (id INT)");
+      List<String> tables = List.of(LoopbackCluster.TABLE, LoopbackCluster.TABLE + "_index");
+      for (String table : tables) {
+        cluster.executeSql(1, "CREATE TABLE " + table + " (id INT)");
+      }
       cluster.setOption("multi-primary", "true");
       try (Database database = cluster.attachDatabase("test")) {
         database.setUp();
-        assertThat(cluster.executeSql(0, "SHOW TABLES")).containsExactly(LoopbackCluster.TABLE);
+        assertThat(cluster.executeSql(0, "SHOW TABLES")).isEqualTo(tables);
       }
     }
   }

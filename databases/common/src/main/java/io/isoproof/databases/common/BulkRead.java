@@ -12,7 +12,10 @@ public final class BulkRead {
   private BulkRead() {}
 
   public static boolean isBulkRead(Transaction transaction) {
-    return transaction.getOperations().size() >= MIN_OPERATION_COUNT && transaction.isReadOnly();
+    return transaction.getOperations().size() >= MIN_OPERATION_COUNT
+        && transaction.isReadOnly()
+        && !transaction.hasQueries()
+        && !transaction.hasPauses();
   }
 
   public static List<MicroOperation.Read> listReads(Transaction transaction) {

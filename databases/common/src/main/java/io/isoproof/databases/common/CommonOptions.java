@@ -60,9 +60,14 @@ public final class CommonOptions {
         .toList();
   }
 
-  /** Returns the name of the only table or collection that the run uses. */
+  /** Returns the name of the run's table or collection for all keys outside the index table. */
   public static String getTableName(Cluster cluster) {
     return "isoproof_" + cluster.runId();
+  }
+
+  /** Returns the name of the run's {@link io.isoproof.api.IndexTable}. */
+  public static String getIndexTableName(Cluster cluster) {
+    return getTableName(cluster) + "_index";
   }
 
   /** Returns the user's password, or else the run's secret, or "" for attached nodes. */

@@ -1,6 +1,7 @@
 package io.isoproof.databases.common;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Query;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,12 +33,7 @@ public record StoredRow(@Nullable Object key, @Nullable Object elements) {
     rows.forEach(row -> rowsByKey.computeIfAbsent(row.key, _ -> new ArrayList<>()).add(row));
     for (MicroOperation.Read read : reads) {
       List<StoredRow> matches = rowsByKey.getOrDefault(read.key(), List.of());
-      Object value = matches.isEmpty() ? List.of() : matches.getFirst().elements;
-      if (value instanceof List<?> list) {
-        read.parseResult(list, elementParser);
-      } else {
-        read.reportCorruption("the value '" + value + "' is not a list");
-      }
+      setResult(read, matches.isEmpty() ? List.of() : matches.getFirst().elements, elementParser);
       if (matches.size() > 1) {
         read.reportCorruption("the key has a second row, with " + matches.get(1).elements);
       }
@@ -45,6 +41,32 @@ public record StoredRow(@Nullable Object key, @Nullable Object elements) {
     reads.forEach(read -> rowsByKey.remove(read.key()));
     if (!rowsByKey.isEmpty()) {
       reads.getFirst().reportCorruption("the query returned other keys: " + rowsByKey.keySet());
+    }
+  }
+
+  /** Sets the results of {@code query} from all {@code rows} that its statement returned. */
+  public static void setResults(
+      Query query, List<StoredRow> rows, ToLongFunction<Object> elementParser) {
+    List<@Nullable Object> corruptKeys = new ArrayList<>();
+    for (StoredRow row : rows) {
+      if (row.key instanceof Long key) {
+        setResult(query.addRow(key), row.elements, elementParser);
+      } else {
+        corruptKeys.add(row.key);
+      }
+    }
+    query.finishResult();
+    if (!corruptKeys.isEmpty()) {
+      query.getReads().getFirst().reportCorruption("the query returned other keys: " + corruptKeys);
+    }
+  }
+
+  private static void setResult(
+      MicroOperation.Read read, @Nullable Object value, ToLongFunction<Object> elementParser) {
+    if (value instanceof List<?> list) {
+      read.parseResult(list, elementParser);
+    } else {
+      read.reportCorruption("the value '" + value + "' is not a list");
     }
   }
 }

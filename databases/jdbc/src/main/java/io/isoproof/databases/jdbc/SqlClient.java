@@ -6,17 +6,23 @@ import io.isoproof.api.Transaction;
 import io.isoproof.databases.common.BulkRead;
 import java.sql.SQLException;
 
-/** One worker's sessions, which may be the same one. Owned by that worker's thread. */
-record SqlClient(SqlDialect dialect, SqlSession writeSession, SqlSession readSession)
+/**
+ * One worker's sessions, which may be the same one. Owned by that worker's thread.
+ *
+ * @param lockClause makes a read a locking one, or is empty
+ */
+record SqlClient(
+    SqlDialect dialect, SqlSession writeSession, SqlSession readSession, String lockClause)
     implements Client {
   @Override
-  public void executeTransaction(Transaction transaction) throws SQLException {
+  public void executeTransaction(Transaction transaction)
+      throws SQLException, InterruptedException {
     SqlSession session = selectSession(transaction);
     if (session.getServer().isReadOnly()) {
       transaction.markOnReplica();
     }
     try {
-      session.executeTransaction(transaction);
+      session.executeTransaction(transaction, lockClause);
     } catch (SQLException e) {
       if (dialect.isReadOnlyRejection(e)) {
         session.close(); // The server's role has changed. The worker's next client finds a primary.

@@ -39,7 +39,8 @@ public final class SqlDatabase implements Database {
 
   private final SqlDialect dialect;
   private final Routing routing;
-  private final String tableName;
+  private final ListTables tables;
+  private final String lockClause;
   private final boolean attached;
   private final PrimarySelector primarySelector;
 
@@ -59,7 +60,13 @@ public final class SqlDatabase implements Database {
     this.routing = routing;
     nodes = cluster.nodes();
     writableNodes = routing == Routing.FIRST_NODE ? List.of(nodes.getFirst()) : nodes;
-    tableName = CommonOptions.getTableName(cluster);
+    tables = new ListTables(cluster, dialect);
+    lockClause =
+        switch (cluster.getOption(SqlOptions.READ_LOCKS)) {
+          case "share" -> dialect.getShareLockClause();
+          case "update" -> "FOR UPDATE";
+          default -> "";
+        };
     attached = CommonOptions.isAttached(cluster);
     primarySelector = new PrimarySelector(writableNodes.size(), this::inspectNodes);
   }
@@ -70,7 +77,10 @@ public final class SqlDatabase implements Database {
     try {
       boolean splitsReads = routing == Routing.SPLIT_READS && !writeSession.getNode().equals(node);
       return new SqlClient(
-          dialect, writeSession, splitsReads ? openSession(node, timeout) : writeSession);
+          dialect,
+          writeSession,
+          splitsReads ? openSession(node, timeout) : writeSession,
+          lockClause);
     } catch (SQLException | RuntimeException e) {
       writeSession.close();
       throw e;
@@ -80,7 +90,7 @@ public final class SqlDatabase implements Database {
   @Override
   public Optional<Client> openPinnedClient(Node node, Duration timeout) throws SQLException {
     SqlSession session = openSession(node, timeout);
-    return Optional.of(new SqlClient(dialect, session, session));
+    return Optional.of(new SqlClient(dialect, session, session, ""));
   }
 
   /**
@@ -122,7 +132,7 @@ public final class SqlDatabase implements Database {
   }
 
   private SqlSession openSession(Node node, Duration timeout) throws SQLException {
-    return new SqlSession(dialect, node, tableName, timeout);
+    return new SqlSession(dialect, node, tables, timeout);
   }
 
   private boolean confirmPrimary(SqlSession session) {
@@ -168,10 +178,10 @@ public final class SqlDatabase implements Database {
     if (attached && writableNodes.size() > 1) {
       rejectWritableReplicas();
     }
-    executeStatement(findFirstPrimary(), dialect.formatCreateTable(tableName));
+    executeStatements(findFirstPrimary(), tables.listCreateStatements());
     for (Node node : findReachableNodes(nodes)) {
-      // Fails, so that setUp is repeated, until replication has delivered the table.
-      executeStatement(node, "SELECT COUNT(*) FROM " + tableName);
+      // Fails, so that setUp is repeated, until replication has delivered the tables.
+      executeStatements(node, formatForEachTable("SELECT COUNT(*) FROM "));
     }
   }
 
@@ -192,7 +202,11 @@ public final class SqlDatabase implements Database {
 
   @Override
   public void tearDown() throws SQLException {
-    executeStatement(findFirstPrimary(), "DROP TABLE IF EXISTS " + tableName);
+    executeStatements(findFirstPrimary(), formatForEachTable("DROP TABLE IF EXISTS "));
+  }
+
+  private List<String> formatForEachTable(String prefix) {
+    return tables.listNames().stream().map(name -> prefix + name).toList();
   }
 
   @Override
@@ -222,10 +236,12 @@ public final class SqlDatabase implements Database {
     }
   }
 
-  private void executeStatement(Node node, String sql) throws SQLException {
+  private void executeStatements(Node node, List<String> statements) throws SQLException {
     try (Connection connection = dialect.openConnection(node, DDL_TIMEOUT);
         Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
     }
   }
 }

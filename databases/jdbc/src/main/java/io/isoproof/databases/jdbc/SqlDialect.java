@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What differs between SQL databases. The run's table has the columns {@code id} and {@code
- * elements}, which holds a list as comma-separated text. Implementations are immutable.
+ * What differs between SQL databases. Both of a run's tables have the columns {@code id} and {@code
+ * elements}, which holds a list as comma-separated text. The index table also has {@code bucket}.
+ * Implementations are immutable.
  */
 public interface SqlDialect {
   /** Opens a connection to {@code node} alone, with no failover and no replay of transactions. */
@@ -34,11 +35,26 @@ public interface SqlDialect {
    */
   default void requireMultiplePrimaries(List<Node> primaries) throws SQLException {}
 
-  /** Returns an idempotent statement that creates the table. */
-  String formatCreateTable(String tableName);
+  /** Returns idempotent statements that create both tables and the secondary index. */
+  List<String> listCreateStatements(String tableName, String indexTableName);
 
-  /** Returns an upsert whose parameters are the key and the element's text. */
-  String formatAppend(String tableName);
+  /**
+   * Returns an upsert that inserts {@code row}, a column list with VALUES, or else concatenates.
+   */
+  String formatAppend(String tableName, String row);
+
+  /** Returns the FROM item for a condition on {@code id} in the index table. */
+  default String formatPrimaryKeyAccess(String indexTableName) {
+    return indexTableName;
+  }
+
+  /** Returns the FROM item with which the secondary index answers a condition on {@code bucket}. */
+  default String formatIndexAccess(String indexTableName) {
+    return indexTableName;
+  }
+
+  /** Returns the clause with which a SELECT takes shared locks. */
+  String getShareLockClause();
 
   /** Returns whether {@code error} means that the user, password or database is wrong. */
   boolean isLoginRejection(SQLException error);

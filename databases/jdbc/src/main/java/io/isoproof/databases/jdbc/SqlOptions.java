@@ -10,6 +10,7 @@ import java.util.Properties;
 /** The options that the SQL plugins share. */
 public final class SqlOptions {
   public static final String ISOLATION = "isolation";
+  static final String READ_LOCKS = "read-locks";
 
   private SqlOptions() {}
 
@@ -21,6 +22,11 @@ public final class SqlOptions {
         "repeatable-read",
         "read-committed",
         "read-uncommitted");
+  }
+
+  public static PluginOption createReadLocksOption() {
+    return PluginOption.ofChoice(
+        READ_LOCKS, "The locks that half of the reads take", "none", "share", "update");
   }
 
   /** Returns the URL of {@code node}, for the driver of {@code subprotocol}. */

@@ -1,6 +1,7 @@
 package io.isoproof.databases.mariadb;
 
 import io.isoproof.api.Cluster;
+import io.isoproof.api.IndexTable;
 import io.isoproof.api.Node;
 import io.isoproof.databases.jdbc.ServerProfile;
 import io.isoproof.databases.jdbc.SqlDialect;
@@ -214,22 +215,50 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
     return valuesByName;
   }
 
+  /** Outside strict mode, a server truncates a string to its column. CHECK then rejects it. */
   @Override
-  public String formatCreateTable(String tableName) {
-    return """
+  public List<String> listCreateStatements(String tableName, String indexTableName) {
+    return List.of(
+        """
         CREATE TABLE IF NOT EXISTS %s (id BIGINT PRIMARY KEY, elements LONGTEXT NOT NULL)
         ENGINE = InnoDB
         """
-        .formatted(tableName);
+            .formatted(tableName),
+        """
+        CREATE TABLE IF NOT EXISTS %s (
+          id BIGINT PRIMARY KEY,
+          elements VARCHAR(%d) CHARACTER SET ascii NOT NULL,
+          bucket BIGINT NOT NULL,
+          KEY by_bucket (bucket, elements),
+          CHECK (LENGTH(elements) <= %d))
+        ENGINE = InnoDB ROW_FORMAT = DYNAMIC
+        """
+            .formatted(indexTableName, IndexTable.MAX_LIST_BYTES + 1, IndexTable.MAX_LIST_BYTES));
   }
 
   @Override
-  public String formatAppend(String tableName) {
+  public String formatAppend(String tableName, String row) {
     return """
-        INSERT INTO %s (id, elements) VALUES (?, ?)
+        INSERT INTO %s %s
         ON DUPLICATE KEY UPDATE elements = CONCAT(elements, ',', VALUES(elements))
         """
-        .formatted(tableName);
+        .formatted(tableName, row);
+  }
+
+  /** The secondary index has every column, so the optimizer might scan all of it instead. */
+  @Override
+  public String formatPrimaryKeyAccess(String indexTableName) {
+    return indexTableName + " FORCE INDEX (PRIMARY)";
+  }
+
+  @Override
+  public String formatIndexAccess(String indexTableName) {
+    return indexTableName + " FORCE INDEX (by_bucket)";
+  }
+
+  @Override
+  public String getShareLockClause() {
+    return "LOCK IN SHARE MODE";
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.Installation;
 import io.isoproof.databases.jdbc.SqlDatabase;
@@ -45,6 +46,7 @@ public final class MariaDbPlugin implements DatabasePlugin {
     return CommonOptions.listOptions(
         "10.11",
         SqlOptions.createIsolationOption(),
+        SqlOptions.createReadLocksOption(),
         PluginOption.ofChoice(
             SNAPSHOT_ISOLATION,
             "Each session's innodb_snapshot_isolation",
@@ -93,6 +95,16 @@ public final class MariaDbPlugin implements DatabasePlugin {
   @Override
   public int getPortCount() {
     return MariaDbLauncher.PORT_COUNT;
+  }
+
+  @Override
+  public Set<ReadPattern> getReadPatterns(Map<String, String> options) {
+    return Set.of(ReadPattern.KEY_RANGE, ReadPattern.SECONDARY_INDEX);
+  }
+
+  @Override
+  public boolean supportsPauses(Map<String, String> options) {
+    return true;
   }
 
   @Override

@@ -3,12 +3,10 @@ package io.isoproof.databases.mongodb;
 import com.mongodb.ClientSessionOptions;
 import com.mongodb.MongoException;
 import com.mongodb.MongoServerException;
-import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
 import com.mongodb.TransactionOptions;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoCollection;
 import com.mongodb.connection.ServerType;
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
@@ -16,7 +14,6 @@ import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
 import io.isoproof.databases.common.BulkRead;
 import java.time.Duration;
-import org.bson.Document;
 
 /**
  * Runs each transaction in a session of its own. Owned by one worker's thread.
@@ -29,42 +26,41 @@ final class MongoDbClient implements Client {
       ClientSessionOptions.builder().snapshot(true).build();
 
   private final MongoClient client;
-  private final ListCollection lists;
+  private final ListCollections collections;
   private final TransactionOptions transactionOptions;
   private final ClientOptions options;
   private final boolean serverRecognized;
 
   MongoDbClient(
       MongoClient client,
-      MongoCollection<Document> collection,
+      ListCollections collections,
       ClientOptions options,
       boolean serverRecognized,
       Duration timeout) {
     this.client = client;
-    // Inside a transaction, the transaction's read preference overrides this one.
-    lists =
-        new ListCollection(
-            options.readFromReplicas()
-                ? collection.withReadPreference(ReadPreference.secondaryPreferred())
-                : collection);
+    this.collections = collections;
     this.serverRecognized = serverRecognized;
     this.options = options;
     transactionOptions = options.createTransactionOptions(timeout);
   }
 
   @Override
-  public void executeTransaction(Transaction transaction) {
+  public void executeTransaction(Transaction transaction) throws InterruptedException {
     ScopedValue.where(NodeTracker.CURRENT_TRANSACTION, transaction)
-        .run(() -> routeTransaction(transaction));
+        .call(
+            () -> {
+              routeTransaction(transaction);
+              return transaction;
+            });
   }
 
-  private void routeTransaction(Transaction transaction) {
+  private void routeTransaction(Transaction transaction) throws InterruptedException {
     if (options.readFromReplicas()
         && transaction.isReadOnly()
         && !BulkRead.isBulkRead(transaction)) {
       // Secondaries run no transactions. A snapshot session reads at one timestamp instead.
       try (ClientSession session = client.startSession(SNAPSHOT_SESSION)) {
-        lists.executeOperations(session, transaction);
+        new SessionStatements(session, collections).executeOperations(transaction);
       }
       if (isSecondary(transaction.getNode())) {
         transaction.markOnReplica();
@@ -84,17 +80,17 @@ final class MongoDbClient implements Client {
                     && server.getAddress().equals(address));
   }
 
-  private void executeOnPrimary(Transaction transaction) {
+  private void executeOnPrimary(Transaction transaction) throws InterruptedException {
     ClientSession session = client.startSession();
     try {
       session.startTransaction(transactionOptions);
-      lists.executeOperations(session, transaction);
+      new SessionStatements(session, collections).executeOperations(transaction);
       transaction.markCommitSent();
       commitTransaction(session);
     } catch (MongoServerException e) {
       session.close();
       throw e;
-    } catch (RuntimeException e) {
+    } catch (InterruptedException | RuntimeException e) {
       // Closing sends abortTransaction, which would wait a second timeout for the same node.
       Thread.startVirtualThread(session::close);
       throw e;

@@ -34,7 +34,7 @@ final class MongoDbDatabase implements Database {
   private final ClusterFormation formation;
   private final ClientOptions clientOptions;
   private final String databaseName;
-  private final String collectionName;
+  private final Cluster cluster;
   private final List<Node> nodes;
 
   /** Each node's latest answer, which stands for it while it is unreachable. */
@@ -49,16 +49,21 @@ final class MongoDbDatabase implements Database {
     formation = new ClusterFormation(cluster, topology, connections);
     clientOptions = ClientOptions.parseOptions(cluster);
     databaseName = cluster.getOption(CommonOptions.DATABASE);
-    collectionName = CommonOptions.getTableName(cluster);
+    this.cluster = cluster;
   }
 
   @Override
   public Client openClient(Node node, Duration timeout) {
     MongoClient client = connections.getRoutingClient(Account.USER, topology.getSeeds(), timeout);
     MongoDatabase database = client.getDatabase(databaseName);
+    // Inside a transaction, the transaction's read preference overrides this one.
+    MongoDatabase readDatabase =
+        clientOptions.readFromReplicas()
+            ? database.withReadPreference(ReadPreference.secondaryPreferred())
+            : database;
     return new MongoDbClient(
         client,
-        database.getCollection(collectionName),
+        new ListCollections(readDatabase, cluster),
         clientOptions,
         isMongoDb(database),
         timeout);
@@ -89,14 +94,13 @@ final class MongoDbDatabase implements Database {
         sharded
             ? connections.getRoutingClient(Account.USER, topology.routers(), timeout)
             : connections.getDirectClient(Account.USER, node, timeout);
-    MongoCollection<Document> collection =
+    MongoDatabase database =
         client
             .getDatabase(databaseName)
-            .getCollection(collectionName)
             .withReadConcern(ReadConcern.MAJORITY)
             .withReadPreference(
                 ReadPreference.nearest(sharded ? formation.listPinningTags(node) : List.of()));
-    return Optional.of(new PinnedClient(client, new ListCollection(collection)));
+    return Optional.of(new PinnedClient(client, new ListCollections(database, cluster)));
   }
 
   private static boolean storesLists(Document description) {
@@ -169,14 +173,18 @@ final class MongoDbDatabase implements Database {
 
     MongoDatabase admin = getAdministrationClient().getDatabase("admin");
     Document description = admin.runCommand(new Document("isMaster", 1));
-    if (isRouter(description)) {
-      admin.runCommand(new Document("enableSharding", databaseName));
-      admin.runCommand(
-          new Document("shardCollection", databaseName + "." + collectionName)
-              .append("key", new Document("_id", "hashed")));
-    } else {
-      createCollection();
+    ListCollections collections = new ListCollections(getDatabase(), cluster);
+    for (MongoCollection<Document> collection : collections.listCollections()) {
+      if (isRouter(description)) {
+        admin.runCommand(new Document("enableSharding", databaseName));
+        admin.runCommand(
+            new Document("shardCollection", collection.getNamespace().getFullName())
+                .append("key", new Document("_id", "hashed")));
+      } else {
+        createCollection(collection.getNamespace().getCollectionName());
+      }
     }
+    collections.indexed().createIndex(ListCollections.INDEX_KEYS);
     topology
         .replicaSets()
         .forEach(
@@ -191,7 +199,7 @@ final class MongoDbDatabase implements Database {
     return "isdbgrid".equals(description.getString("msg"));
   }
 
-  private void createCollection() {
+  private void createCollection(String collectionName) {
     try {
       getDatabase().createCollection(collectionName);
     } catch (MongoCommandException e) {
@@ -226,7 +234,7 @@ final class MongoDbDatabase implements Database {
         router ->
             abortOpenTransactions(
                 connections.getDirectClient(Account.USER, router, ClusterFormation.TIMEOUT)));
-    getDatabase().getCollection(collectionName).drop();
+    new ListCollections(getDatabase(), cluster).listCollections().forEach(MongoCollection::drop);
   }
 
   /**
@@ -244,7 +252,7 @@ final class MongoDbDatabase implements Database {
                         "$currentOp", new Document("idleSessions", true).append("localOps", true)),
                     new Document(
                         "$match",
-                        new Document("appName", collectionName)
+                        new Document("appName", CommonOptions.getTableName(cluster))
                             .append("transaction", new Document("$exists", true)))))
             .map(operation -> new Document("id", operation.get("lsid", Document.class).get("id")))
             .into(new ArrayList<>());

@@ -6,6 +6,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.databases.common.CommonOptions;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +51,16 @@ public final class MongoDbPlugin implements DatabasePlugin {
         PluginOption.ofText(CACHE_SIZE, "Each node's WiredTiger cache", "512"),
         PluginOption.ofText(
             AUTHENTICATION_DATABASE, "The database that defines the user", "admin"));
+  }
+
+  @Override
+  public Set<ReadPattern> getReadPatterns(Map<String, String> options) {
+    return Set.of(ReadPattern.KEY_RANGE, ReadPattern.SECONDARY_INDEX);
+  }
+
+  @Override
+  public boolean supportsPauses(Map<String, String> options) {
+    return true;
   }
 
   @Override

@@ -8,17 +8,17 @@ import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.Transaction;
 
 /** Reads one member's data outside transactions, which secondaries refuse. Immutable. */
-record PinnedClient(MongoClient client, ListCollection lists) implements Client {
+record PinnedClient(MongoClient client, ListCollections collections) implements Client {
   private static final ClientSessionOptions SESSION_OPTIONS =
       ClientSessionOptions.builder().causallyConsistent(false).build();
 
   @Override
-  public void executeTransaction(Transaction transaction) {
+  public void executeTransaction(Transaction transaction) throws InterruptedException {
     if (!transaction.isReadOnly()) {
       throw new IllegalArgumentException("a pinned client runs only read-only transactions");
     }
     try (ClientSession session = client.startSession(SESSION_OPTIONS)) {
-      lists.executeOperations(session, transaction);
+      new SessionStatements(session, collections).executeOperations(transaction);
     }
   }
 

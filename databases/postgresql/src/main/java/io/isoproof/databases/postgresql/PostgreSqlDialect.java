@@ -1,6 +1,7 @@
 package io.isoproof.databases.postgresql;
 
 import io.isoproof.api.Cluster;
+import io.isoproof.api.IndexTable;
 import io.isoproof.api.Node;
 import io.isoproof.databases.jdbc.ServerProfile;
 import io.isoproof.databases.jdbc.SqlDialect;
@@ -100,7 +101,9 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
             // Releases the locks of a client that a partition has cut off.
             "SET LOCAL idle_in_transaction_session_timeout = " + timeout.toMillis(),
             // A scan of the small table would take a predicate lock on all of it.
-            "SET LOCAL enable_seqscan = off"),
+            "SET LOCAL enable_seqscan = off",
+            // A bitmap scan would return the table's copy of a list, and not that of the index.
+            "SET LOCAL enable_bitmapscan = off"),
         Set.of(SERIALIZATION_FAILURE, DEADLOCK_DETECTED));
   }
 
@@ -131,18 +134,33 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
   }
 
   @Override
-  public String formatCreateTable(String tableName) {
-    return "CREATE TABLE IF NOT EXISTS %s (id bigint PRIMARY KEY, elements text NOT NULL)"
-        .formatted(tableName);
+  public List<String> listCreateStatements(String tableName, String indexTableName) {
+    return List.of(
+        """
+        CREATE TABLE IF NOT EXISTS %s
+          (id bigint PRIMARY KEY, elements varchar(%d) NOT NULL, bucket bigint NOT NULL)
+        """
+            .formatted(indexTableName, IndexTable.MAX_LIST_BYTES),
+        // Not every compatible server has INCLUDE.
+        "CREATE INDEX IF NOT EXISTS %1$s_bucket ON %1$s (bucket, elements, id)"
+            .formatted(indexTableName),
+        // It is last, so a replica that has this table has the index too.
+        "CREATE TABLE IF NOT EXISTS %s (id bigint PRIMARY KEY, elements text NOT NULL)"
+            .formatted(tableName));
   }
 
   @Override
-  public String formatAppend(String tableName) {
+  public String formatAppend(String tableName, String row) {
     return """
-        INSERT INTO %s AS stored (id, elements) VALUES (?, ?)
+        INSERT INTO %s AS stored %s
         ON CONFLICT (id) DO UPDATE SET elements = stored.elements || ',' || excluded.elements
         """
-        .formatted(tableName);
+        .formatted(tableName, row);
+  }
+
+  @Override
+  public String getShareLockClause() {
+    return "FOR SHARE";
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.Installation;
 import io.isoproof.databases.jdbc.SqlDatabase;
@@ -30,6 +31,7 @@ public final class PostgreSqlPlugin implements DatabasePlugin {
     return CommonOptions.listOptions(
         "18",
         SqlOptions.createIsolationOption(),
+        SqlOptions.createReadLocksOption(),
         PluginOption.ofChoice(READ_FROM, "Where read-only transactions run", "primary", "all"));
   }
 
@@ -57,6 +59,16 @@ public final class PostgreSqlPlugin implements DatabasePlugin {
   @Override
   public Duration getStopTimeout(Map<String, String> options) {
     return Duration.ofSeconds(90);
+  }
+
+  @Override
+  public Set<ReadPattern> getReadPatterns(Map<String, String> options) {
+    return Set.of(ReadPattern.KEY_RANGE, ReadPattern.SECONDARY_INDEX);
+  }
+
+  @Override
+  public boolean supportsPauses(Map<String, String> options) {
+    return true;
   }
 
   @Override

@@ -1,0 +1,67 @@
+package io.isoproof.databases.jdbc;
+
+import io.isoproof.api.Cluster;
+import io.isoproof.api.IndexTable;
+import io.isoproof.api.Query;
+import io.isoproof.databases.common.CommonOptions;
+import java.util.List;
+
+/** The names of a run's two tables, and the text of their statements. Immutable. */
+final class ListTables {
+  private final SqlDialect dialect;
+  private final Table mainTable;
+  private final Table indexTable;
+  private final String indexSelect;
+
+  /** The statements that each table has. */
+  private record Table(String name, String append, String selectPrefix) {}
+
+  ListTables(Cluster cluster, SqlDialect dialect) {
+    this.dialect = dialect;
+    String name = CommonOptions.getTableName(cluster);
+    mainTable =
+        new Table(
+            name, dialect.formatAppend(name, "(id, elements) VALUES (?, ?)"), formatSelect(name));
+    String indexTableName = CommonOptions.getIndexTableName(cluster);
+    indexTable =
+        new Table(
+            indexTableName,
+            dialect.formatAppend(indexTableName, "(id, elements, bucket) VALUES (?, ?, ?)"),
+            formatSelect(dialect.formatPrimaryKeyAccess(indexTableName)));
+    indexSelect = formatSelect(dialect.formatIndexAccess(indexTableName)) + "bucket = ?";
+  }
+
+  private static String formatSelect(String tableReference) {
+    return "SELECT id, elements FROM " + tableReference + " WHERE ";
+  }
+
+  List<String> listNames() {
+    return List.of(mainTable.name, indexTable.name);
+  }
+
+  List<String> listCreateStatements() {
+    return dialect.listCreateStatements(mainTable.name, indexTable.name);
+  }
+
+  /** The parameters are the key, the element's text and, in the index table, the bucket. */
+  String getAppend(long key) {
+    return findTable(key).append;
+  }
+
+  /** Returns a statement that lacks only its condition on the primary key {@code id}. */
+  String getSelectPrefix(long key) {
+    return findTable(key).selectPrefix;
+  }
+
+  /** The parameters are the first and the last key, or the bucket. */
+  String formatQuery(Query query) {
+    return switch (query.getPattern()) {
+      case KEY_RANGE -> getSelectPrefix(query.getFirstKey()) + "id BETWEEN ? AND ?";
+      case SECONDARY_INDEX -> indexSelect;
+    };
+  }
+
+  private Table findTable(long key) {
+    return IndexTable.containsKey(key) ? indexTable : mainTable;
+  }
+}

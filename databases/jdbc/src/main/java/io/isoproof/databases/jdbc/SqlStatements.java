@@ -1,0 +1,71 @@
+package io.isoproof.databases.jdbc;
+
+import io.isoproof.api.IndexTable;
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Query;
+import io.isoproof.databases.common.ListStatements;
+import io.isoproof.databases.common.ListText;
+import io.isoproof.databases.common.StoredRow;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The statements of one open transaction. Owned by its thread.
+ *
+ * @param lockClause ends a random half of the reads, because a bug may need both kinds in one
+ *     transaction. It may be empty.
+ */
+record SqlStatements(Connection connection, ListTables tables, String lockClause)
+    implements ListStatements<SQLException> {
+  @Override
+  public void appendElement(long key, long value) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(tables.getAppend(key))) {
+      statement.setLong(1, key);
+      statement.setString(2, Long.toString(value));
+      if (IndexTable.containsKey(key)) {
+        statement.setLong(3, IndexTable.findBucket(key));
+      }
+      statement.executeUpdate();
+    }
+  }
+
+  @Override
+  public void readLists(List<MicroOperation.Read> reads) throws SQLException {
+    long[] keys = reads.stream().mapToLong(MicroOperation::key).toArray();
+    String sql = tables.getSelectPrefix(keys[0]) + "id IN (?" + ", ?".repeat(keys.length - 1) + ")";
+    StoredRow.setResults(reads, selectRows(sql, keys), ListText::parseElement);
+  }
+
+  @Override
+  public void executeQuery(Query query) throws SQLException {
+    long[] parameters =
+        switch (query.getPattern()) {
+          case KEY_RANGE -> new long[] {query.getFirstKey(), query.getLastKey()};
+          case SECONDARY_INDEX -> new long[] {query.getBucket()};
+        };
+    StoredRow.setResults(
+        query, selectRows(tables.formatQuery(query), parameters), ListText::parseElement);
+  }
+
+  private List<StoredRow> selectRows(String sql, long[] parameters) throws SQLException {
+    boolean isLocking = !lockClause.isEmpty() && ThreadLocalRandom.current().nextBoolean();
+    try (PreparedStatement statement =
+        connection.prepareStatement(isLocking ? sql + " " + lockClause : sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setLong(index + 1, parameters[index]);
+      }
+      List<StoredRow> storedRows = new ArrayList<>();
+      try (ResultSet rows = statement.executeQuery()) {
+        while (rows.next()) {
+          storedRows.add(ListText.splitRow(rows.getObject(1), rows.getString(2)));
+        }
+      }
+      return storedRows;
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.isoproof.databases.mongodb;
+
+import static io.isoproof.databases.mongodb.ListCollections.BUCKET_FIELD;
+import static io.isoproof.databases.mongodb.ListCollections.ELEMENTS_FIELD;
+
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.FindIterable;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Projections;
+import com.mongodb.client.model.UpdateOptions;
+import com.mongodb.client.model.Updates;
+import io.isoproof.api.IndexTable;
+import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Query;
+import io.isoproof.databases.common.ListStatements;
+import io.isoproof.databases.common.ListText;
+import io.isoproof.databases.common.StoredRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.bson.Document;
+import org.bson.conversions.Bson;
+
+/** The statements of one session. Owned by its thread. */
+record SessionStatements(ClientSession session, ListCollections collections)
+    implements ListStatements<RuntimeException> {
+  private static final UpdateOptions UPSERT = new UpdateOptions().upsert(true);
+
+  @Override
+  public void appendElement(long key, long value) {
+    if (!IndexTable.containsKey(key)) {
+      collections
+          .main()
+          .updateOne(session, Filters.eq(key), Updates.push(ELEMENTS_FIELD, value), UPSERT);
+      return;
+    }
+    // $concat gives null for a missing field.
+    Document concatenation = new Document("$concat", List.of("$" + ELEMENTS_FIELD, "," + value));
+    Document fields =
+        new Document(BUCKET_FIELD, IndexTable.findBucket(key))
+            .append(
+                ELEMENTS_FIELD,
+                new Document("$ifNull", List.of(concatenation, Long.toString(value))));
+    collections
+        .indexed()
+        .updateOne(session, Filters.eq(key), List.of(new Document("$set", fields)), UPSERT);
+  }
+
+  @Override
+  public void readLists(List<MicroOperation.Read> reads) {
+    List<Long> keys = reads.stream().map(MicroOperation::key).toList();
+    long firstKey = keys.getFirst();
+    Bson filter = keys.size() == 1 ? Filters.eq(firstKey) : Filters.in("_id", keys);
+    StoredRow.setResults(
+        reads,
+        fetchRows(collections.findCollection(firstKey).find(session, filter), reads),
+        selectParser(firstKey));
+  }
+
+  @Override
+  public void executeQuery(Query query) {
+    long firstKey = query.getFirstKey();
+    FindIterable<Document> documents = collections.findCollection(firstKey).find(session);
+    FindIterable<Document> matches =
+        switch (query.getPattern()) {
+          case KEY_RANGE ->
+              documents.filter(
+                  Filters.and(
+                      Filters.gte("_id", firstKey), Filters.lte("_id", query.getLastKey())));
+          case SECONDARY_INDEX ->
+              documents
+                  .filter(Filters.eq(BUCKET_FIELD, query.getBucket()))
+                  .projection(Projections.include(ELEMENTS_FIELD))
+                  .hint(ListCollections.INDEX_KEYS);
+        };
+    StoredRow.setResults(query, fetchRows(matches, query.getReads()), selectParser(firstKey));
+  }
+
+  /** Sets no limit, which would hide a second document with the same key. */
+  private static List<StoredRow> fetchRows(
+      FindIterable<Document> documents, List<MicroOperation.Read> reads) {
+    boolean isText = IndexTable.containsKey(reads.getFirst().key());
+    return documents
+        .batchSize(reads.size() + 1)
+        .map(
+            document ->
+                isText
+                    ? ListText.splitRow(document.get("_id"), document.get(ELEMENTS_FIELD))
+                    : new StoredRow(document.get("_id"), document.get(ELEMENTS_FIELD)))
+        .into(new ArrayList<>());
+  }
+
+  private static ToLongFunction<Object> selectParser(long key) {
+    return IndexTable.containsKey(key)
+        ? ListText::parseElement
+        : element -> element instanceof Integer number ? number.longValue() : (long) element;
+  }
+}
