@@ -2,10 +2,6 @@
 
 The README's [known issues](../README.md#known-issues) are the open bugs. Each has a test that is expected to fail.
 
-| Defect | Test |
-|---|---|
-| A second broken cluster's row can say `valid`, because `AnomalyAnnounced` names no cluster | `ClusterOutcomeTest.proofOfAnotherTypeInOneClusterLeavesTheOtherUndecided` |
-
 ## Without a wrong outcome or a test
 
 - By reading, the sweep's own result can miss a loss if an unanswered confirming append to the same key never commits. The checker's proof is unaffected.

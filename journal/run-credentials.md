@@ -19,6 +19,10 @@ A plugin asks for it with `PluginOption.ofRunSecret()`, so it travels like any s
 
 Redacting a log rewrites it, which needs disk space and alters binary content, and a failed redaction deletes the log. So with only this secret, a log is scanned, and rewritten only if it has the secret.
 
+## The harness's ports in a local run
+
+With `attach` or `host-network`, the coordinator listened on the machine's loopback without authentication, so any user could register as an agent and receive the database's password. Such a run now generates the mutual TLS credentials that a fleet uses, and so does `conformance`. A check of the peer's user ID was rejected: TCP has no `SO_PEERCRED`, and it would have been a second mechanism. A run in a private namespace stays on plain TCP.
+
 ## MongoDB
 
 The localhost exception cannot create the first user: a node listens on its own address only, and a shard, which has no users, would keep that exception open. It is off. The set-up logs in as `__system` with the key file's content, and creates `user`, which runs all transactions.

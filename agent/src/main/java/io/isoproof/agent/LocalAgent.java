@@ -1,5 +1,6 @@
 package io.isoproof.agent;
 
+import io.isoproof.agent.config.LocalCredentials;
 import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
@@ -67,6 +68,9 @@ public final class LocalAgent {
     settings.put("plugin-jars", pluginJars);
     settings.put("database-options", Map.of(pluginName, localOptions));
     settings.put("owner-pid", ProcessHandle.current().pid());
+    new LocalCredentials(runDirectory)
+        .findDirectory()
+        .ifPresent(directory -> settings.put("credentials", directory.toString()));
     ports = PrivateNamespace.isEntered() ? null : reservePorts(pluginName, pluginJars, nodeCount);
     if (ports != null) {
       settings.put("first-port", ports.getFirstPort());

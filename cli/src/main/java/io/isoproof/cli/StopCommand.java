@@ -49,7 +49,7 @@ final class StopCommand implements Callable<Integer> {
       if (!manifest.usesFleet() || manifest.placement() == null || !files.needsHeal()) {
         return false;
       }
-      try (Transport transport = manifest.openTransport()) {
+      try (Transport transport = manifest.openTransport(files.directory())) {
         return new FleetStop(files, transport).stopWorkload();
       }
     } catch (IOException | ConfigurationException e) {

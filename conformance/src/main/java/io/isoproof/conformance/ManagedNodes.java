@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.isoproof.agent.LocalAgent;
+import io.isoproof.agent.config.LocalCredentials;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.AgentRequest;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * one thread.
  */
 final class ManagedNodes implements ConnectionHandler, AutoCloseable {
-  private final Transport transport = new Transport(1, null);
+  private final Transport transport;
   private final BlockingQueue<Connection> registrations = new LinkedBlockingQueue<>();
   private final TestFile test;
   private final DatabasePlugin plugin;
@@ -52,6 +53,7 @@ final class ManagedNodes implements ConnectionHandler, AutoCloseable {
   ManagedNodes(TestFile test, DatabasePlugin plugin, Path directory) throws IOException {
     this.test = test;
     this.plugin = plugin;
+    transport = new Transport(1, new LocalCredentials(directory).generateIfMissing());
     Listener listener =
         transport.listen(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

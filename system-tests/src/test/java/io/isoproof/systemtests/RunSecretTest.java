@@ -73,6 +73,39 @@ class RunSecretTest {
     }
   }
 
+  @Test
+  void harnessOnTheLoopbackOfTheMachineRejectsAClientWithoutItsCredentials() throws Exception {
+    String test =
+        """
+        duration: 1h
+        database: {nodes: 1, host-network: true}
+        workload: {workers: 2, rate: 100}
+        faults: none
+        """;
+    try (TestRun run = new TestRun(directory.resolve("run"), test)) {
+      run.awaitCommits();
+      String address =
+          run.findProcesses("--listen=").stream()
+              .flatMap(process -> Stream.of(TestRun.readProcessFile(process, "cmdline").split(" ")))
+              .filter(argument -> argument.startsWith("--listen="))
+              .map(argument -> argument.substring("--listen=".length()))
+              .findFirst()
+              .orElseThrow();
+      Path credentials = run.getDirectory().resolve("credentials");
+
+      IsoproofProcess.Result anonymous =
+          IsoproofProcess.runCommand(directory, "status", "--coordinator", address);
+      IsoproofProcess.Result owner =
+          IsoproofProcess.runCommand(
+              directory, "status", "--coordinator", address, "--credentials", credentials);
+
+      assertThat(anonymous.exitCode()).as("%s", anonymous).isNotZero();
+      assertThat(owner.exitCode()).as("%s", owner).isZero();
+      assertThat(Files.getPosixFilePermissions(credentials))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+  }
+
   private static void logIn(String plugin, String address, String user, String password)
       throws SQLException {
     if (plugin.equals("mongodb")) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -89,7 +90,9 @@ public final class CredentialsGenerator {
   private static void writePem(Path file, String type, byte[] content) throws IOException {
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    try (PemWriter writer = new PemWriter(Files.newBufferedWriter(file))) {
+    try (PemWriter writer =
+        new PemWriter(
+            Files.newBufferedWriter(file, StandardOpenOption.WRITE, StandardOpenOption.SYNC))) {
       writer.writeObject(new PemObject(type, content));
     }
   }

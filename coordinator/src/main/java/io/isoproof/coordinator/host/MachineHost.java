@@ -68,7 +68,7 @@ public final class MachineHost implements CoordinatorHost {
   public static void coordinateRun(
       RunFiles files, String listenAddress, Map<String, String> localOptions) throws IOException {
     RunManifest manifest = files.readManifest();
-    try (Transport transport = manifest.openTransport()) {
+    try (Transport transport = manifest.openTransport(files.directory())) {
       MachineHost host = new MachineHost(files, manifest, listenAddress, transport, localOptions);
       host.generateMissingRunSecret();
       Coordinator.coordinateRun(host);
@@ -200,8 +200,10 @@ public final class MachineHost implements CoordinatorHost {
   }
 
   @Override
-  public ControlClient openControlClient(RecorderGroup recorders) {
-    return new NetworkControlClient(recorders);
+  public ControlClient openControlClient(String runId, List<String> recorderAddresses) {
+    String credentials =
+        manifest.findCredentialsDirectory(files.directory()).map(Path::toString).orElse(null);
+    return new NetworkControlClient(new RecorderGroup(runId, recorderAddresses, credentials));
   }
 
   @Override

@@ -48,7 +48,7 @@ public final class FleetMaintenance implements AutoCloseable {
     manifest = files.readManifest();
     section = requireNonNull(manifest.localSettings().fleet());
     fleet = new Fleet(loop, messageSink);
-    transport = manifest.openTransport();
+    transport = manifest.openTransport(files.directory());
     try {
       transport.listen(
           Addresses.parse(requireNonNull(manifest.listenAddress())),

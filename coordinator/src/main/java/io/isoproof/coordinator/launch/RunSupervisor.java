@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.LocalAgent;
+import io.isoproof.agent.config.LocalCredentials;
 import io.isoproof.agent.config.RunSecretFile;
+import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.PortReservation;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
@@ -77,6 +79,9 @@ public final class RunSupervisor {
             log.println(line);
           };
       messageSink.accept(describeRun());
+      if (!manifest.usesFleet() && !PrivateNamespace.isEntered()) {
+        new LocalCredentials(files.directory()).generateIfMissing();
+      }
       try (PortReservation port =
           manifest.listenAddress() == null ? PortReservation.reservePorts(1) : null) {
         String address =

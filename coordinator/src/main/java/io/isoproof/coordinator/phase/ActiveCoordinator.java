@@ -19,7 +19,6 @@ import io.isoproof.coordinator.supervisor.HangDetector;
 import io.isoproof.coordinator.supervisor.RecorderSupervisor;
 import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.recorder.ControlClient;
-import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
@@ -184,11 +183,7 @@ final class ActiveCoordinator {
     }
     server.publishDescription(run);
     try (ControlClient client =
-        host.openControlClient(
-            new RecorderGroup(
-                run.runId(),
-                run.placement().listRecorderAddresses(),
-                manifest.findCredentialsDirectory().orElse(null)))) {
+        host.openControlClient(run.runId(), run.placement().listRecorderAddresses())) {
       RunContext context =
           new RunContext(loop, fleet, new ControlLog(loop, client), run, database, host);
       loop.addPeriodicTask(

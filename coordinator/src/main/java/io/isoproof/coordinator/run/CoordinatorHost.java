@@ -5,12 +5,12 @@ import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.fleet.Scheduler;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.recorder.ControlClient;
-import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.run.state.RunDescription;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -88,7 +88,7 @@ public interface CoordinatorHost {
     return CompletableFuture.completedFuture(true);
   }
 
-  ControlClient openControlClient(RecorderGroup recorders);
+  ControlClient openControlClient(String runId, List<String> recorderAddresses);
 
   /** Returns how many consecutive ports each node of the database needs. */
   int getPortCount() throws IOException;

@@ -54,6 +54,6 @@ class CellSupervisorTest {
     assertThat(outcome.kind()).isEqualTo(RunOutcome.Kind.BAD_INPUT);
     assertThat(outcome.summary()).contains("has no option 'program' of scope");
     assertThat(files.readManifest().localSettings().pluginJars()).isEmpty();
-    assertThat(files.readManifest().findCredentialsDirectory()).isEmpty();
+    assertThat(files.readManifest().findCredentialsDirectory(files.directory())).isEmpty();
   }
 }

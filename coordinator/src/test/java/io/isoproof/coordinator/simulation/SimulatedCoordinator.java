@@ -8,7 +8,6 @@ import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.coordinator.run.DatabaseAccess;
 import io.isoproof.coordinator.status.StatusRequest;
 import io.isoproof.recorder.ControlClient;
-import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunDescription;
@@ -238,7 +237,7 @@ final class SimulatedCoordinator extends SimulatedProcess
   }
 
   @Override
-  public ControlClient openControlClient(RecorderGroup recorders) {
+  public ControlClient openControlClient(String runId, List<String> recorderAddresses) {
     return new SimulatedControlClient(this, run);
   }
 

@@ -1,6 +1,7 @@
 package io.isoproof.run.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.isoproof.agent.config.LocalCredentials;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
@@ -73,9 +74,12 @@ public record RunManifest(
     return localSettings.fleet() != null;
   }
 
-  public Optional<String> findCredentialsDirectory() {
-    return Optional.ofNullable(localSettings.fleet())
-        .map(LocalSettings.FleetSection::credentialsDirectory);
+  /** Returns the fleet's credentials, or those that a local run has in {@code runDirectory}. */
+  public Optional<Path> findCredentialsDirectory(Path runDirectory) {
+    LocalSettings.FleetSection fleet = localSettings.fleet();
+    return fleet == null
+        ? new LocalCredentials(runDirectory).findDirectory()
+        : Optional.ofNullable(fleet.credentialsDirectory()).map(Path::of);
   }
 
   public List<String> listOtherCoordinators() {
@@ -85,12 +89,12 @@ public record RunManifest(
         .toList();
   }
 
-  /** Opens a transport with the fleet's credentials. */
-  public Transport openTransport() {
+  /** Opens a transport with the run's credentials. */
+  public Transport openTransport(Path runDirectory) {
     try {
       return new Transport(
           Math.min(4, Runtime.getRuntime().availableProcessors()),
-          findCredentialsDirectory().map(Path::of).orElse(null));
+          findCredentialsDirectory(runDirectory).orElse(null));
     } catch (IOException e) {
       throw new ConfigurationException(String.valueOf(e.getMessage()), e);
     }
