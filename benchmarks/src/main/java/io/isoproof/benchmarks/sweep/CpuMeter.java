@@ -1,11 +1,16 @@
 package io.isoproof.benchmarks.sweep;
 
+import io.isoproof.agent.os.ProcessEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 
-/** Measures the CPU time that the processes of one role use from now on. Immutable. */
+/**
+ * Measures the CPU time that the processes of one role and their children use from now on.
+ * Immutable.
+ */
 final class CpuMeter {
   private final String role;
   private final List<Process> processes;
@@ -27,6 +32,10 @@ final class CpuMeter {
   }
 
   private static Duration getCpuTime(Process process) {
-    return process.info().totalCpuDuration().orElseThrow();
+    return Duration.ofMillis(
+        Stream.concat(Stream.of(process.toHandle()), process.descendants())
+            .flatMap(handle -> ProcessEntry.find(handle.pid()).stream())
+            .mapToLong(entry -> entry.cpuMillis() + entry.exitedChildrenCpuMillis())
+            .sum());
   }
 }

@@ -2,10 +2,13 @@ package io.isoproof.benchmarks.sweep;
 
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.JvmRole;
+import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.benchmarks.check.CountConverter;
 import io.isoproof.benchmarks.overhead.ReferenceNodes;
+import io.isoproof.benchmarks.preload.PreloadedCluster;
+import io.isoproof.benchmarks.preload.PreloadedDatabase;
 import io.isoproof.benchmarks.recording.LaunchOptions;
 import io.isoproof.benchmarks.recording.RecorderProcesses;
 import io.isoproof.history.batch.InvocationCounts;
@@ -45,9 +48,13 @@ import picocli.CommandLine.Option;
 @Command(
     name = "sweep",
     description =
-        "Preloads the reference store with a run's keys, times their final sweep through worker processes and recorders with TLS, and verifies every recorded read.",
+        "Preloads the reference store or a real database with a run's keys, times their final sweep through worker processes and recorders with TLS, and verifies every recorded read.",
     showDefaultValues = true,
-    footer = {"%nExample:", "  bin/benchmark sweep --transactions 360m --first-core 0"})
+    footer = {
+      "%nExamples:",
+      "  bin/benchmark sweep --transactions 360m --first-core 0",
+      "  bin/benchmark sweep --database postgresql --plain-scan"
+    })
 public final class SweepBenchmark implements Callable<Integer> {
   private static final int CORES_PER_NODE = 4;
   private static final int RECORDER_COUNT = 5;
@@ -86,7 +93,25 @@ public final class SweepBenchmark implements Callable<Integer> {
       description = "Reads each older key on one node, as under sweep-all-nodes: false.")
   private boolean readsOneNode;
 
+  @Option(
+      names = "--database",
+      description =
+          "A real database instead of the reference store: ${COMPLETION-CANDIDATES}. Install it with bin/install-database. External needs postgresql-18 and patroni-3.0.")
+  private @Nullable PreloadedDatabase database;
+
+  @Option(
+      names = "--data-directory",
+      description = "Keeps the data of --database here, or uses what an earlier run has kept.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--plain-scan",
+      description = "Also times a scan of --database in storage order, on one connection a node.")
+  private boolean scansStorage;
+
   private final List<SweepingProcess> workers = new ArrayList<>();
+
+  private record SweptNodes(String pluginName, Cluster cluster, List<Process> processes) {}
 
   @Override
   public Integer call() throws Exception {
@@ -97,7 +122,11 @@ public final class SweepBenchmark implements Callable<Integer> {
             InvocationCounts.of(transactionCount),
             PROCESS_COUNT);
     try {
-      recordSweep(directory, contents);
+      if (database == null) {
+        sweepReferenceStore(directory, contents);
+      } else {
+        sweepDatabase(database, directory, contents);
+      }
       try (RunHistory history = RunHistory.open(directory)) {
         SweepVerifier.verifyHistory(history, contents);
       }
@@ -108,20 +137,55 @@ public final class SweepBenchmark implements Callable<Integer> {
     }
   }
 
-  private void recordSweep(Path directory, StoreContents contents) throws Exception {
+  private void sweepReferenceStore(Path directory, StoreContents contents) throws Exception {
+    try (ReferenceNodes nodes = new ReferenceNodes(directory, nodeCount, firstPort)) {
+      startNodes(nodes, contents);
+      recordSweep(
+          directory,
+          contents,
+          new SweptNodes(
+              ReferenceNodes.PLUGIN.getName(), nodes.getCluster(), nodes.getProcesses()));
+    }
+  }
+
+  private void sweepDatabase(PreloadedDatabase kind, Path directory, StoreContents contents)
+      throws Exception {
+    Path nodeDirectory = dataDirectory == null ? directory.resolve("database") : dataDirectory;
+    try (PreloadedCluster nodes = new PreloadedCluster(kind, nodeDirectory, nodeCount, firstPort)) {
+      nodes.startNodes(contents.layout(), contents.counts(), contents::generateList);
+      recordSweep(
+          directory,
+          contents,
+          new SweptNodes(
+              nodes.getClientPluginName(), nodes.getClientCluster(), nodes.getProcesses()));
+      if (scansStorage) {
+        CpuMeter nodeMeter = new CpuMeter("nodes", nodes.getProcesses());
+        long startCpuMillis = ProcessEntry.readCurrent().cpuMillis();
+        long startNanos = System.nanoTime();
+        nodes.scanStorage(contents.countKeys());
+        System.out.printf(
+            Locale.ROOT,
+            "plain scan in %.1f s, with %.1f CPU seconds of the client%n%s%n",
+            (System.nanoTime() - startNanos) / 1e9,
+            (ProcessEntry.readCurrent().cpuMillis() - startCpuMillis) / 1e3,
+            nodeMeter.formatUsage());
+      }
+    }
+  }
+
+  private void recordSweep(Path directory, StoreContents contents, SweptNodes nodes)
+      throws Exception {
     LaunchOptions launch =
         new LaunchOptions(
             JvmRole.RECORDER.listOptions(),
             LaunchOptions.generateCredentials(directory),
             firstCore);
-    try (ReferenceNodes nodes = new ReferenceNodes(directory, nodeCount, firstPort);
-        RecorderProcesses recorders =
+    try (RecorderProcesses recorders =
             new RecorderProcesses(
                 directory, RECORDER_COUNT, RecorderConfiguration.UNLIMITED_BYTES, launch);
         ControlClient control = new NetworkControlClient(recorders.getGroup())) {
-      startNodes(nodes, contents);
       control.acquireEpoch(TIMEOUT).get();
-      startWorkers(nodes.getCluster(), recorders.getGroup());
+      startWorkers(nodes, recorders.getGroup());
       runTask(
           PROBE_TASK_ID, _ -> new WorkerRequest.AppendAndRead(PROBE_TASK_ID, List.of(PROBE_KEY)));
       measureSweep(nodes, recorders, control, contents);
@@ -131,10 +195,7 @@ public final class SweepBenchmark implements Callable<Integer> {
   }
 
   private void measureSweep(
-      ReferenceNodes nodes,
-      RecorderProcesses recorders,
-      ControlClient control,
-      StoreContents contents)
+      SweptNodes nodes, RecorderProcesses recorders, ControlClient control, StoreContents contents)
       throws Exception {
     ExpectedDigests digests = recordsLists ? null : contents.computeDigests();
 
@@ -142,7 +203,7 @@ public final class SweepBenchmark implements Callable<Integer> {
         IntStream.range(0, PROCESS_COUNT)
             .mapToObj(index -> createRead(index, contents, digests))
             .toList();
-    CpuMeter nodeMeter = new CpuMeter("nodes", nodes.getProcesses());
+    CpuMeter nodeMeter = new CpuMeter("nodes", nodes.processes());
     CpuMeter workerMeter =
         new CpuMeter("workers", workers.stream().map(SweepingProcess::process).toList());
     CpuMeter recorderMeter =
@@ -215,14 +276,14 @@ public final class SweepBenchmark implements Callable<Integer> {
     }
   }
 
-  private void startWorkers(Cluster cluster, RecorderGroup recorders) throws IOException {
+  private void startWorkers(SweptNodes nodes, RecorderGroup recorders) throws IOException {
     for (int streamId = 0; streamId < PROCESS_COUNT; streamId++) {
       workers.add(
           SweepingProcess.startProcess(
               new WorkerConfiguration(
-                  ReferenceNodes.PLUGIN.getName(),
+                  nodes.pluginName(),
                   List.of(),
-                  cluster,
+                  nodes.cluster(),
                   recorders,
                   0,
                   new WorkerParameters(
