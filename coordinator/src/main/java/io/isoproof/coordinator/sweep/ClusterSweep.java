@@ -77,7 +77,8 @@ public final class ClusterSweep {
   private static final int MAX_RESTART_COUNT = 5;
 
   /** As many as a report shows of one anomaly type. */
-  private static final int EXAMPLE_COUNT = 8;
+  /** Only a confirmed key has a provable loss, and a report has a proof for each large incident. */
+  private static final int EXAMPLE_COUNT = 32;
 
   /** The last confirmation takes more, because no append can appear on its own after it. */
   private static final int LAST_EXAMPLE_COUNT = 1_000;
@@ -674,14 +675,12 @@ public final class ClusterSweep {
     boolean isOverdue = stateStartMillis >= recoveryDeadlineMillis;
     List<Long> missingKeys = lists.listMissingKeys();
     // While there is time, half of the keys stay untouched, so that they can appear on their own.
-    int count =
-        isOverdue
-            ? Math.min(LAST_EXAMPLE_COUNT, missingKeys.size())
-            : Math.min(EXAMPLE_COUNT, Math.ceilDiv(missingKeys.size(), 2));
     List<Long> keys =
-        IntStream.range(0, count)
-            .mapToObj(index -> missingKeys.get(index * missingKeys.size() / count))
-            .toList();
+        isOverdue
+            ? lists.selectKeysEvenly(LAST_EXAMPLE_COUNT)
+            : lists.selectKeysByMissingAppends(
+                Math.min(EXAMPLE_COUNT, Math.ceilDiv(missingKeys.size(), 2)));
+    int count = keys.size();
     tasks.addTask(
         taskId -> new WorkerRequest.AppendAndRead(taskId, keys, listing.getConfirmingValues()),
         Set.of(),

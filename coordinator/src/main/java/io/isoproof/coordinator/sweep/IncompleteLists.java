@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -126,6 +127,45 @@ final class IncompleteLists {
   List<Long> listMissingKeys() {
     return listKeys(
         index -> rereadKeyIndexes.get(index) && longestLengths[index] < expectedLengths.get(index));
+  }
+
+  /** Returns up to {@code maxCount} of {@link #listMissingKeys}, at equal distances. */
+  List<Long> selectKeysEvenly(int maxCount) {
+    List<Long> missingKeys = listMissingKeys();
+    int count = Math.min(maxCount, missingKeys.size());
+    return IntStream.range(0, count)
+        .mapToObj(index -> missingKeys.get(index * missingKeys.size() / count))
+        .toList();
+  }
+
+  /**
+   * Returns those of {@link #listMissingKeys} that start {@code maxCount} equal parts of their
+   * missing appends. Keys ascend with time, so each period with one part's appends has a key.
+   */
+  List<Long> selectKeysByMissingAppends(int maxCount) {
+    return selectQuantiles(listMissingKeys(), this::countMissingAppends, maxCount);
+  }
+
+  static List<Long> selectQuantiles(
+      List<Long> missingKeys, ToLongFunction<Long> appendCounter, int maxCount) {
+    long totalCount = missingKeys.stream().mapToLong(appendCounter).sum();
+    List<Long> selectedKeys = new ArrayList<>();
+    long cumulativeCount = 0;
+    long partCount = 0;
+    for (long key : missingKeys) {
+      cumulativeCount += appendCounter.applyAsLong(key);
+      long startedPartCount = Math.ceilDiv(cumulativeCount * maxCount, totalCount);
+      if (startedPartCount > partCount) {
+        partCount = startedPartCount;
+        selectedKeys.add(key);
+      }
+    }
+    return selectedKeys;
+  }
+
+  private long countMissingAppends(long key) {
+    int index = Collections.binarySearch(keys, key);
+    return expectedLengths.get(index) - longestLengths[index];
   }
 
   long countMissingAppends() {
