@@ -80,7 +80,7 @@ final class FollowCommand implements Callable<Integer> {
             new CheckerMessage.Progress(
                 follower.getAnalyzedCount(),
                 follower.isCutOff(),
-                follower.listAnomalyTypes(),
+                follower.listAnomalies(),
                 follower.getAnomalyCounts(),
                 follower.isProofWritten()));
       }

@@ -23,15 +23,18 @@ import io.isoproof.report.CheckReport;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.report.output.ReportWarmUp;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ControlStreams;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.outcome.ProofClusters;
 import io.isoproof.run.outcome.ProofShapes;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,7 +72,8 @@ final class RunFollower {
   private final ControlStreams controlStreams = new ControlStreams();
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicReference<@Nullable CheckerMessage> pendingRequest = new AtomicReference<>();
-  private final Set<AnomalyType> provenTypes = new CopyOnWriteArraySet<>();
+  private final Set<AnomalyType> provenTypes = EnumSet.noneOf(AnomalyType.class);
+  private final Set<AnnouncedAnomaly> anomalies = new CopyOnWriteArraySet<>();
   private @Nullable CheckerMessage lastAnswer;
   private long lastQueryId;
   private volatile long analyzedCount;
@@ -100,8 +104,8 @@ final class RunFollower {
     return analyzedCount;
   }
 
-  List<String> listAnomalyTypes() {
-    return provenTypes.stream().map(AnomalyType::toString).toList();
+  List<AnnouncedAnomaly> listAnomalies() {
+    return List.copyOf(anomalies);
   }
 
   Map<String, Long> getAnomalyCounts() {
@@ -303,15 +307,17 @@ final class RunFollower {
   }
 
   private void announceAnomaly(Proof proof) {
-    if (!provenTypes.contains(proof.type())) {
+    if (provenTypes.add(proof.type())) {
       try {
         ReportDirectory.writeAnnouncedProof(ProofShapes.addShapes(proof, configuration), directory);
         proofWritten = true;
       } catch (IOException e) {
         System.err.println("cannot write the proof of " + proof.type() + ": " + e);
       }
-      provenTypes.add(proof.type());
-      output.accept(new CheckerMessage.AnomalyProven(proof.type().toString(), proofWritten));
+    }
+    AnnouncedAnomaly anomaly = ProofClusters.createAnnouncement(proof);
+    if (anomalies.add(anomaly)) {
+      output.accept(new CheckerMessage.AnomalyProven(anomaly, proofWritten));
     }
   }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.recorder.protocol.StreamIds;
+import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.outcome.RunOutcome;
 import java.util.List;
@@ -120,20 +121,20 @@ public sealed interface CheckerMessage {
    *
    * @param analyzedCount the number of transactions that are analyzed
    * @param cutOff whether the checker does not hear from a majority of the recorders
-   * @param anomalyTypes the types proven so far, for a coordinator that has taken over
+   * @param anomalies those proven so far, for a coordinator that has taken over
    * @param anomalyCounts the number of anomalies so far, for those of the types that have a count
    * @param proofWritten whether {@code proofs/} on the checker's machine has a proof of one of them
    */
   record Progress(
       long analyzedCount,
       boolean cutOff,
-      List<String> anomalyTypes,
+      List<AnnouncedAnomaly> anomalies,
       Map<String, Long> anomalyCounts,
       boolean proofWritten)
       implements CheckerMessage {}
 
-  /** Output: the first proof of an anomaly type. See {@link Progress#proofWritten}. */
-  record AnomalyProven(String anomalyType, boolean proofWritten) implements CheckerMessage {}
+  /** Output: the first proof of a type in a cluster. See {@link Progress#proofWritten}. */
+  record AnomalyProven(AnnouncedAnomaly anomaly, boolean proofWritten) implements CheckerMessage {}
 
   /**
    * Output: the results are written to {@code directory} on the checker's machine.

@@ -9,6 +9,7 @@ import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.recorder.WorkerStreams;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.CheckerLag;
@@ -57,7 +58,7 @@ public final class CheckerSupervisor {
   private final RecorderSupervisor recorders;
   private final CheckerPool pool;
   private final CheckerLagTracker lagTracker = new CheckerLagTracker();
-  private final Set<String> anomalyTypes = new LinkedHashSet<>();
+  private final Set<AnnouncedAnomaly> anomalies = new LinkedHashSet<>();
   private Map<String, Long> anomalyCounts = Map.of();
   private final Map<AgentSession, CheckerMessage.CheckFinished> resultsByAgent =
       new LinkedHashMap<>();
@@ -75,8 +76,8 @@ public final class CheckerSupervisor {
       RunContext context,
       RecorderSupervisor recorders,
       ExitMonitor exitMonitor,
-      List<String> provenTypes) {
-    anomalyTypes.addAll(provenTypes);
+      List<AnnouncedAnomaly> provenAnomalies) {
+    anomalies.addAll(provenAnomalies);
     this.context = context;
     this.recorders = recorders;
     pool = new CheckerPool(context, exitMonitor);
@@ -85,7 +86,7 @@ public final class CheckerSupervisor {
   }
 
   public List<String> listAnomalyTypes() {
-    return List.copyOf(anomalyTypes);
+    return AnnouncedAnomaly.listTypes(anomalies);
   }
 
   /** Returns the counts of the most advanced checker, by type. */
@@ -120,15 +121,20 @@ public final class CheckerSupervisor {
         .findFailureOnAllAgents(_ -> true, agent -> agent.findRepeatedFailure(NAME));
   }
 
-  private void recordAnomaly(AgentSession agent, String type, boolean proofWritten) {
+  private void recordAnomaly(AgentSession agent, AnnouncedAnomaly anomaly, boolean proofWritten) {
     if (proofWritten) {
       agentsWithProofFile.add(agent);
     }
-    if (anomalyTypes.add(type)) {
-      context.printMessage("anomaly proven: " + type);
+    if (!anomalies.contains(anomaly)) {
+      if (!listAnomalyTypes().contains(anomaly.type())) {
+        context.printMessage("anomaly proven: " + anomaly.type());
+      }
+      anomalies.add(anomaly);
       context
           .log()
-          .appendRecord(new ControlRecord.AnomalyAnnounced(context.getWallTimeMillis(), type));
+          .appendRecord(
+              new ControlRecord.AnomalyAnnounced(
+                  context.getWallTimeMillis(), anomaly.type(), anomaly.clusterIndex()));
     }
   }
 
@@ -140,18 +146,18 @@ public final class CheckerSupervisor {
           CheckerMessage.Progress(
               long analyzedCount,
               boolean cutOff,
-              var types,
+              var proven,
               var counts,
               boolean proofWritten)) {
         if (analyzedCount >= pool.getAnalyzedCount()) {
           anomalyCounts = counts;
         }
-        types.forEach(type -> recordAnomaly(agent, type, proofWritten));
+        proven.forEach(anomaly -> recordAnomaly(agent, anomaly, proofWritten));
         pool.recordProgress(
             agent, analyzedCount, cutOff && recorders.hasMajority() && !context.log().isStalled());
       } else if (message
-          instanceof CheckerMessage.AnomalyProven(String type, boolean proofWritten)) {
-        recordAnomaly(agent, type, proofWritten);
+          instanceof CheckerMessage.AnomalyProven(AnnouncedAnomaly anomaly, boolean proofWritten)) {
+        recordAnomaly(agent, anomaly, proofWritten);
       } else if (message instanceof CheckerMessage.IncompleteKeys keys) {
         processAnswer(agent, keys.requestId(), keys, keys.hasGaps());
       } else if (message instanceof CheckerMessage.DigestsListed listed) {
@@ -314,7 +320,7 @@ public final class CheckerSupervisor {
                 + NO_REPORT_MESSAGE
                 + " To write it, run %3$s'isoproof check %2$s --directory %2$s'.%n")
             .formatted(
-                String.join(", ", anomalyTypes),
+                String.join(", ", listAnomalyTypes()),
                 directory,
                 context.host().getManifest().usesFleet() ? "'isoproof fetch' and " : "");
     var result =

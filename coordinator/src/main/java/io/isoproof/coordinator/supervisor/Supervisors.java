@@ -33,7 +33,7 @@ public record Supervisors(
             context, exitMonitor, recorders, metrics, predecessorLog.getWorkerAssignments());
     var checker =
         new CheckerSupervisor(
-            context, recorders, exitMonitor, predecessorLog.getAnnouncedAnomalyTypes());
+            context, recorders, exitMonitor, predecessorLog.getAnnouncedAnomalies());
     var faults =
         new FaultScheduler(
             context,

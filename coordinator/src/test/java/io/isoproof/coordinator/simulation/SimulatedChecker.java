@@ -6,11 +6,13 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.LiveCheck;
 import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.CheckerMessage.IncompleteKeys;
-import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.Proof;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.outcome.ProofClusters;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.transport.Json;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ final class SimulatedChecker extends SimulatedProcess {
   private final SimulatedRun run;
   private final Consumer<Object> output;
   private CheckerMessage request;
-  private final Set<String> provenTypes = new LinkedHashSet<>();
+  private final Set<AnnouncedAnomaly> anomalies = new LinkedHashSet<>();
   private long nextSearchMillis;
   private long nextProgressMillis;
   private long requestMillis;
@@ -71,7 +73,7 @@ final class SimulatedChecker extends SimulatedProcess {
           new CheckerMessage.Progress(
               (long) SimulatedWorker.TRANSACTIONS_PER_TICK * run.history.transactions.size(),
               !run.recorders.hasMajority(this),
-              List.copyOf(provenTypes),
+              List.copyOf(anomalies),
               Map.of(),
               proofWritten));
     }
@@ -102,7 +104,7 @@ final class SimulatedChecker extends SimulatedProcess {
 
   /** To save time, it searches only until the first proof, and only if one can exist. */
   private void searchAnomalies() {
-    if (provenTypes.isEmpty()
+    if (anomalies.isEmpty()
         && simulator.getNowMillis() >= nextSearchMillis
         && run.recorders.hasMajority(this)
         && run.databases.stream().anyMatch(SimulatedDatabase::isAbortedValueRead)) {
@@ -114,10 +116,11 @@ final class SimulatedChecker extends SimulatedProcess {
   }
 
   private void announceAnomalies(CheckResult result) {
-    for (AnomalyType type : result.proofs().keySet()) {
-      if (provenTypes.add(type.toString())) {
+    for (Proof proof : result.proofs().values().stream().flatMap(List::stream).toList()) {
+      AnnouncedAnomaly anomaly = ProofClusters.createAnnouncement(proof);
+      if (anomalies.add(anomaly)) {
         proofWritten |= !machine.diskFull;
-        output.accept(new CheckerMessage.AnomalyProven(type.toString(), proofWritten));
+        output.accept(new CheckerMessage.AnomalyProven(anomaly, proofWritten));
       }
     }
   }

@@ -189,8 +189,18 @@ public sealed interface ControlRecord
    * A live checker has proven an anomaly of {@code anomalyType}, so a successor seals the history
    * even if it cannot sweep. The verdict comes from the final check alone. An export carries one
    * for each proven type whose order it may lack.
+   *
+   * @param clusterIndex as in {@link AnnouncedAnomaly}
    */
-  record AnomalyAnnounced(long timeMillis, String anomalyType) implements ControlRecord {}
+  record AnomalyAnnounced(
+      long timeMillis,
+      String anomalyType,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer clusterIndex)
+      implements ControlRecord {
+    public AnomalyAnnounced(long timeMillis, String anomalyType) {
+      this(timeMillis, anomalyType, null);
+    }
+  }
 
   /** An agent's directory, logged before its first fault for the undo command of a stuck one. */
   record AgentLocated(long timeMillis, String agent, String directory) implements ControlRecord {}

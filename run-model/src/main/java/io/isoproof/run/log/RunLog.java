@@ -67,7 +67,7 @@ public final class RunLog {
   private int workloadSampleCount;
   private boolean finalStopStarted;
   private final Set<String> lateHealedTargets = new TreeSet<>();
-  private final List<String> announcedAnomalyTypes = new ArrayList<>();
+  private final List<AnnouncedAnomaly> announcedAnomalies = new ArrayList<>();
 
   /** Whether a coordinator ended the workload early, at a time that its own samples tell. */
   private boolean hasMeasuredEarlyEnd;
@@ -174,7 +174,8 @@ public final class RunLog {
                       .collect(Collectors.toSet())));
       case ControlRecord.FinalStopStarted _ -> finalStopStarted = true;
       case ControlRecord.AnomalyAnnounced anomaly ->
-          announcedAnomalyTypes.add(anomaly.anomalyType());
+          announcedAnomalies.add(
+              new AnnouncedAnomaly(anomaly.anomalyType(), anomaly.clusterIndex()));
       case ControlRecord.AgentLocated location ->
           directoriesByAgent.put(location.agent(), location.directory());
       case MachineRecord machineRecord -> machines.applyRecord(machineRecord);
@@ -253,8 +254,8 @@ public final class RunLog {
     return phases.isEmpty() ? RunPhase.STARTING : phases.getLast().phase();
   }
 
-  public List<String> getAnnouncedAnomalyTypes() {
-    return announcedAnomalyTypes;
+  public List<AnnouncedAnomaly> getAnnouncedAnomalies() {
+    return Collections.unmodifiableList(announcedAnomalies);
   }
 
   public boolean hasFinalStopStarted() {

@@ -4,6 +4,7 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.ClusterNames;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param run null for a history that no run recorded
  */
 public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable RunEvidence run) {
+  static final String MISSING_PROOF_FORMAT =
+      "A live checker proved %s during the run, but this check has no proof of it.";
+
   /**
    * Returns the first outcome that applies: unknown for gaps, invalid, unknown for a run that
    * tested too little, a stuck fault, unhealthy, valid. It depends on the arguments alone.
@@ -40,7 +44,9 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
     CheckResult result =
         checked.withUnknownModels(
             model ->
-                affectsAllModels || findAnnouncedType(List.of(model), checked, log).isPresent());
+                affectsAllModels
+                    || findAnnouncedType(List.of(model), checked, log.getAnnouncedAnomalies())
+                        .isPresent());
     if (result.verdict() == Verdict.INVALID) {
       List<Integer> invalidClusters =
           ProofClusters.listClusterIndexes(
@@ -104,22 +110,22 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
    * Only the checker that proved a real-time anomaly keeps it after the timeline has changed, and
    * an export has less order than its run.
    */
-  static Optional<String> findMissingProof(CheckResult result, RunLog log) {
+  private static Optional<String> findMissingProof(CheckResult result, RunLog log) {
     if (!result.proofs().isEmpty()) {
       return Optional.empty();
     }
-    return findAnnouncedType(result.models(), result, log)
+    return findAnnouncedType(result.models(), result, log.getAnnouncedAnomalies())
         .map(
             (log.findRunStart().isPresent()
-                    ? "A live checker proved %s during the run, but this check has no proof of it."
+                    ? MISSING_PROOF_FORMAT
                     : "The run proved %s, but its export lacks the order that the proof needs. Check the run's directory.")
                 ::formatted);
   }
 
   /** Returns an announced type that {@code models} or the extra types of {@code result} forbid. */
-  private static Optional<AnomalyType> findAnnouncedType(
-      List<ConsistencyModel> models, CheckResult result, RunLog log) {
-    List<String> announcedTypes = log.getAnnouncedAnomalyTypes();
+  static Optional<AnomalyType> findAnnouncedType(
+      List<ConsistencyModel> models, CheckResult result, List<AnnouncedAnomaly> anomalies) {
+    List<String> announcedTypes = AnnouncedAnomaly.listTypes(anomalies);
     return Stream.concat(
             models.stream().flatMap(model -> model.getForbiddenAnomalies().stream()),
             result.extraTypes().stream())

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the run found in one cluster under test. Findings about the whole run are not in it.
@@ -23,6 +25,8 @@ import java.util.stream.Stream;
  * @param readNodeCount the nodes that answered reads of the final sweep
  * @param historyValid whether the checker has ruled out an anomaly in the cluster. Otherwise a
  *     cluster without a finding is undecided
+ * @param unprovenType a forbidden type that a live checker may have proven in the cluster, although
+ *     this check has no proof there
  */
 public record ClusterOutcome(
     String name,
@@ -30,6 +34,7 @@ public record ClusterOutcome(
     int nodeCount,
     long readNodeCount,
     @JsonIgnore boolean historyValid,
+    @JsonIgnore @Nullable AnomalyType unprovenType,
     @JsonIgnore List<Finding> findings) {
 
   static ClusterOutcome decideOutcome(ClusterWorkload workload, CheckResult result) {
@@ -77,6 +82,8 @@ public record ClusterOutcome(
         .stream()
         .filter(HealthCheck::hasFailed)
         .forEach(check -> check.toFinding().ifPresent(findings::add));
+    AnomalyType unprovenType =
+        anomalyTypes.isEmpty() ? findUnprovenType(result, log, clusterIndex).orElse(null) : null;
     return new ClusterOutcome(
         workload.configuration().database().formatClusterName(clusterIndex),
         coverage,
@@ -85,9 +92,26 @@ public record ClusterOutcome(
             .flatMap(end -> end.nodes().stream())
             .filter(node -> node.readKeyCount() > 0)
             .count(),
-        result.clusterVerdicts().get(clusterIndex) == Verdict.VALID
-            && CheckOutcome.findMissingProof(result, log).isEmpty(),
+        result.clusterVerdicts().get(clusterIndex) == Verdict.VALID && unprovenType == null,
+        unprovenType,
         findings);
+  }
+
+  /** An announcement without a cluster may be from any, unless a proof of its type explains it. */
+  private static Optional<AnomalyType> findUnprovenType(
+      CheckResult result, RunLog log, int clusterIndex) {
+    List<String> provenTypes =
+        result.proofs().keySet().stream().map(AnomalyType::toString).toList();
+    return CheckOutcome.findAnnouncedType(
+        result.models(),
+        result,
+        log.getAnnouncedAnomalies().stream()
+            .filter(
+                anomaly ->
+                    anomaly.clusterIndex() == null
+                        ? !provenTypes.contains(anomaly.type())
+                        : anomaly.clusterIndex() == clusterIndex)
+            .toList());
   }
 
   /** Returns what the workload and the sweep left untested, after the outage that explains it. */
@@ -132,6 +156,8 @@ public record ClusterOutcome(
   /** Returns why the cluster does not pass, or an empty text. */
   @JsonProperty("reason")
   public String formatReason() {
-    return String.join(" ", Finding.listTexts(findings));
+    return findings.isEmpty() && unprovenType != null
+        ? CheckOutcome.MISSING_PROOF_FORMAT.formatted(unprovenType)
+        : String.join(" ", Finding.listTexts(findings));
   }
 }

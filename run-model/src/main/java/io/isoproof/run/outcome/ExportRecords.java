@@ -9,6 +9,7 @@ import io.isoproof.history.jepsen.ExportFilter;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.OrderScope;
+import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
 import java.util.ArrayList;
@@ -40,7 +41,8 @@ public final class ExportRecords {
    */
   private static Set<AnomalyType> listProvenOrderTypes(HistorySource history, RunLog log) {
     Set<AnomalyType> types = EnumSet.allOf(AnomalyType.class);
-    types.removeIf(type -> !log.getAnnouncedAnomalyTypes().contains(type.toString()));
+    List<String> announcedTypes = AnnouncedAnomaly.listTypes(log.getAnnouncedAnomalies());
+    types.removeIf(type -> !announcedTypes.contains(type.toString()));
     if (!history.listSupplementaryTimelines().isEmpty()) {
       CheckOptions options =
           CheckOptions.forModels(ConsistencyModel.STRICT_SERIALIZABLE).withAllModels(true);

@@ -5,6 +5,7 @@ import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
 import io.isoproof.run.config.TestConfiguration.DatabaseSection;
+import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.RunLog;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +48,12 @@ public final class ProofClusters {
             })
         .map(entry -> entry.getKey().toString())
         .toList();
+  }
+
+  /** Returns the type and the cluster of {@code proof}, which is from a run's history. */
+  public static AnnouncedAnomaly createAnnouncement(Proof proof) {
+    return new AnnouncedAnomaly(
+        proof.type().toString(), computeClusterIndex(proof.transactions().getFirst()));
   }
 
   private static int computeClusterIndex(ProofTransaction transaction) {

@@ -21,7 +21,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A live checker has announced a real-time anomaly, of which the final check has no proof. */
 class ClusterOutcomeTest {
@@ -37,16 +36,42 @@ class ClusterOutcomeTest {
   @CsvSource({"STRICT_SERIALIZABLE, undecided", "SERIALIZABLE, valid"})
   void clusterIsUndecidedIfItsModelForbidsTheAnnouncedAnomaly(
       ConsistencyModel model, String expectedOutcome) {
-    assertThat(decideClusters(model, Map.of(), Map.of(0, Verdict.VALID)))
+    assertThat(
+            decideClusters(
+                model,
+                new AnomalyAnnounced(0, "G-single-item-realtime"),
+                Map.of(),
+                Map.of(0, Verdict.VALID)))
         .map(ClusterOutcome::formatOutcome)
         .containsExactly(expectedOutcome);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "AnomalyAnnounced names no cluster, and any proof counts as the announced one",
-      withExceptions = AssertionError.class)
-  void proofOfAnotherTypeInOneClusterLeavesTheOtherUndecided() throws IOException {
+  void undecidedClusterNamesTheAnnouncedType() {
+    assertThat(
+            decideClusters(
+                ConsistencyModel.SERIALIZABLE,
+                new AnomalyAnnounced(0, "G1c", 0),
+                Map.of(),
+                Map.of(0, Verdict.VALID)))
+        .map(ClusterOutcome::formatReason)
+        .containsExactly(
+            "A live checker proved G1c during the run, but this check has no proof of it.");
+  }
+
+  /** The final check proves G1a in cluster 0, and finds nothing in clusters 1 and 2. */
+  @ParameterizedTest
+  @CsvSource({
+    // The announcement of an earlier release names no cluster.
+    "G-single-item-realtime, , false, false",
+    "G1a, , true, true",
+    "G-single-item-realtime, 1, false, true",
+    "G-single-item-realtime, 0, true, true",
+    "G1a, 2, true, false"
+  })
+  void proofInOneClusterDoesNotExplainTheAnnouncementOfAnother(
+      String type, Integer clusterIndex, boolean isSecondValid, boolean isThirdValid)
+      throws IOException {
     ConsistencyModel model = ConsistencyModel.STRICT_SERIALIZABLE;
     try (JepsenHistory history =
         JepsenHistory.readStream(
@@ -54,20 +79,27 @@ class ClusterOutcomeTest {
             new JepsenOptions(null, null))) {
       CheckResult first = Checker.checkTransactions(history, CheckOptions.forModels(model));
 
-      assertThat(
-              decideClusters(model, first.proofs(), Map.of(0, Verdict.INVALID, 1, Verdict.VALID)))
+      List<ClusterOutcome> clusters =
+          decideClusters(
+              model,
+              new AnomalyAnnounced(0, type, clusterIndex),
+              first.proofs(),
+              Map.of(0, Verdict.INVALID, 1, Verdict.VALID, 2, Verdict.VALID));
+
+      assertThat(clusters)
           .map(ClusterOutcome::historyValid)
-          .containsExactly(false, false);
+          .containsExactly(false, isSecondValid, isThirdValid);
     }
   }
 
   private static List<ClusterOutcome> decideClusters(
       ConsistencyModel model,
+      AnomalyAnnounced announcement,
       Map<AnomalyType, List<Proof>> proofs,
       Map<Integer, Verdict> clusterVerdicts) {
     LoggedRun run =
         new LoggedRun("faults=none", "database.clusters=" + clusterVerdicts.size())
-            .addRecord(new AnomalyAnnounced(0, "G-single-item-realtime"));
+            .addRecord(announcement);
     CheckResult result =
         new CheckResult(
             proofs.isEmpty() ? Verdict.VALID : Verdict.INVALID,
