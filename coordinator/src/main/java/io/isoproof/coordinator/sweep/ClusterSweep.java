@@ -76,7 +76,6 @@ public final class ClusterSweep {
   /** Ends the sweep of a cluster whose readable nodes or worker processes keep changing. */
   private static final int MAX_RESTART_COUNT = 5;
 
-  /** As many as a report shows of one anomaly type. */
   /** Only a confirmed key has a provable loss, and a report has a proof for each large incident. */
   private static final int EXAMPLE_COUNT = 32;
 
