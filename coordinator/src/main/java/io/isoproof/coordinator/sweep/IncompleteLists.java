@@ -165,7 +165,7 @@ final class IncompleteLists {
 
   private long countMissingAppends(long key) {
     int index = Collections.binarySearch(keys, key);
-    return expectedLengths.get(index) - longestLengths[index];
+    return (long) expectedLengths.get(index) - longestLengths[index];
   }
 
   long countMissingAppends() {
