@@ -85,6 +85,7 @@ public final class AgentSession {
   private long openRequestMillis = Long.MIN_VALUE;
 
   private List<FaultStatus> faultsAtOpening = List.of();
+  private List<String> almostFullNodes = List.of();
   private Map<String, SortedSet<Integer>> undeclaredPorts = Map.of();
   private List<FaultStatus> reportedFaults = List.of();
   private boolean refusesRun;
@@ -235,6 +236,11 @@ public final class AgentSession {
     return undeclaredPorts;
   }
 
+  /** Returns the last known {@link AgentStatus#almostFullNodes}. */
+  public List<String> getAlmostFullNodes() {
+    return almostFullNodes;
+  }
+
   private void placeRecorders(List<String> addresses) {
     if (!addresses.equals(confirmedRecorderAddresses) && openThrottle.tryAcquire()) {
       loop.handleCompletion(
@@ -379,6 +385,7 @@ public final class AgentSession {
   private void updateStatus(AgentStatus status) {
     reportedFaults = status.activeFaults();
     undeclaredPorts = status.undeclaredPorts();
+    almostFullNodes = status.almostFullNodes();
     recordContact();
     startMillisByProcess
         .values()

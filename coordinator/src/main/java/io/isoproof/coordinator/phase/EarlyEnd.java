@@ -24,6 +24,15 @@ record EarlyEnd(String reason, boolean requestedByUser) {
     return supervisors
         .recorders()
         .findWorkloadStopReason()
+        .or(() -> findAlmostFullVolume(context))
         .map(reason -> new EarlyEnd(reason, false));
+  }
+
+  /** A node that fills its volume would fail because of the harness. */
+  private static Optional<String> findAlmostFullVolume(RunContext context) {
+    return context.fleet().listConnectedAgents().stream()
+        .flatMap(agent -> agent.getAlmostFullNodes().stream())
+        .findFirst()
+        .map(node -> "the volume of " + node + " is almost full: raise database.volume-size");
   }
 }

@@ -32,9 +32,11 @@ final class DatabaseParser {
           "port",
           "options",
           "leave-running",
-          "host-network");
+          "host-network",
+          "volume-size");
   static final List<String> SECRET_KEYS = List.of("env", "file");
   private static final int MAX_NODE_COUNT = 10_000;
+  private static final long MIN_VOLUME_BYTES = 64 << 20;
 
   private final YamlMapping section;
   private final Path baseDirectory;
@@ -122,7 +124,18 @@ final class DatabaseParser {
         section.getInteger("port", 1, 65_535, 0),
         parseTestOptions(),
         section.getBoolean("leave-running", false),
-        parseClusterOptions(clusterCount));
+        parseClusterOptions(clusterCount),
+        null,
+        false,
+        section.parseValue("volume-size", DatabaseParser::parseVolumeSize).orElse(null));
+  }
+
+  private static long parseVolumeSize(String text) {
+    long byteCount = Quantities.parseSize(text);
+    if (byteCount < MIN_VOLUME_BYTES) {
+      throw new IllegalArgumentException("'" + text + "' is too small. Write at least 64m.");
+    }
+    return byteCount;
   }
 
   private List<Map<String, String>> parseClusterOptions(int clusterCount) {

@@ -64,6 +64,7 @@ public record TestConfiguration(
    * @param firstClusterIndex in a cell, the run-wide index of its first cluster; otherwise null
    * @param requiresOnePrimary whether the run's model is a default that holds only if one of the
    *     attached nodes accepts writes
+   * @param volumeBytes {@code volume-size}, or null for its default
    */
   public record DatabaseSection(
       String plugin,
@@ -74,7 +75,10 @@ public record TestConfiguration(
       boolean leaveRunning,
       List<Map<String, String>> clusterOptions,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer firstClusterIndex,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean requiresOnePrimary) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean requiresOnePrimary,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long volumeBytes) {
+    private static final long DEFAULT_VOLUME_BYTES = 2L << 30;
+
     public DatabaseSection {
       clusterOptions = requireNonNullElse(clusterOptions, List.of(Map.of())); // Absent from 0.1.0.
     }
@@ -97,7 +101,8 @@ public record TestConfiguration(
           leaveRunning,
           clusterOptions,
           null,
-          false);
+          false,
+          null);
     }
 
     DatabaseSection requireOnePrimary() {
@@ -110,7 +115,13 @@ public record TestConfiguration(
           leaveRunning,
           clusterOptions,
           firstClusterIndex,
-          true);
+          true,
+          volumeBytes);
+    }
+
+    /** Returns the size of each node's volume, in a run whose faults need volumes. */
+    public long resolveVolumeBytes() {
+      return requireNonNullElse(volumeBytes, DEFAULT_VOLUME_BYTES);
     }
 
     /** Returns {@code options} with the overrides of one cluster. */

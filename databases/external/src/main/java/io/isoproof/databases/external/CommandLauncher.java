@@ -109,11 +109,17 @@ record CommandLauncher(Cluster cluster) implements NodeLauncher {
 
   @Override
   public List<Path> getLogFiles(Node node, Path directory) {
+    return parseFiles(ExternalPlugin.LOG_FILES, node);
+  }
+
+  @Override
+  public List<Path> getVolatileFiles(Node node, Path directory) {
+    return parseFiles(ExternalPlugin.VOLATILE_FILES, node);
+  }
+
+  private List<Path> parseFiles(String optionName, Node node) {
     return Stream.of(
-            cluster
-                .getOption(ExternalPlugin.LOG_FILES)
-                .replace("$ISOPROOF_NODE", node.name())
-                .split(",", -1))
+            cluster.getOption(optionName).replace("$ISOPROOF_NODE", node.name()).split(",", -1))
         .filter(file -> !file.isBlank())
         .map(file -> Path.of(file.strip()))
         .toList();

@@ -28,6 +28,7 @@ public final class ExternalPlugin implements DatabasePlugin {
   static final String STOP_SIGNAL = "stop-signal";
   static final String RUN_AS = "run-as";
   static final String LOG_FILES = "log-files";
+  static final String VOLATILE_FILES = "volatile-files";
   static final String UNREADABLE_NODES = "unreadable-nodes";
   private static final String NON_VOTING_NODES = "non-voting-nodes";
   private static final String STOP_TIMEOUT = "stop-timeout-ms";
@@ -77,7 +78,9 @@ public final class ExternalPlugin implements DatabasePlugin {
         PluginOption.ofLocal(SUPERVISOR, "Whether the main process manages the server", "false"),
         PluginOption.ofLocal(RUN_AS, "The user that runs a node's commands", null),
         PluginOption.ofLocal(WIPE_COMMAND, "Deletes a node's data before it is initialized", null),
-        PluginOption.ofLocal(LOG_FILES, "A node's log files, separated by commas", ""));
+        PluginOption.ofLocal(LOG_FILES, "A node's log files, separated by commas", ""),
+        PluginOption.ofLocal(
+            VOLATILE_FILES, "A node's files that power-loss deletes, separated by commas", ""));
   }
 
   @Override
@@ -91,7 +94,8 @@ public final class ExternalPlugin implements DatabasePlugin {
         SUPERVISOR,
         RUN_AS,
         WIPE_COMMAND,
-        LOG_FILES);
+        LOG_FILES,
+        VOLATILE_FILES);
   }
 
   @Override

@@ -14,7 +14,8 @@ public enum Bug {
   LONG_FORK,
   DIRTY_READ,
   STALE_READ,
-  LOST_WRITE;
+  LOST_WRITE,
+  SKIPPED_FSYNC;
 
   public static Bug parseOptionValue(String value) {
     return Arrays.stream(values())
@@ -35,13 +36,18 @@ public enum Bug {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
+  /** Returns what the thread that writes the Raft log runs before each flush. */
+  public Runnable createLogFlushHook() {
+    return this == SKIPPED_FSYNC ? new SkippedFsync() : () -> {};
+  }
+
   /**
    * Returns an executor with this defect, which each transaction triggers with {@code probability}.
    */
   public TransactionExecutor createExecutor(
       DocumentStore documents, double probability, Duration staleness) {
     return switch (this) {
-      case NONE -> new TransactionExecutor(documents);
+      case NONE, SKIPPED_FSYNC -> new TransactionExecutor(documents);
       case LOST_UPDATE -> new LostUpdateExecutor(documents, probability);
       case READ_SKEW -> new ReadSkewExecutor(documents, probability, staleness);
       case LONG_FORK -> new LongForkExecutor(documents, probability, staleness);

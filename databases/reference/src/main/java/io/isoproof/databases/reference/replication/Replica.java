@@ -56,7 +56,8 @@ public final class Replica {
       int retainedEntryCount,
       TransactionEngine engine,
       CheckpointStore checkpoints,
-      Supplier<Duration> minEntryInterval)
+      Supplier<Duration> minEntryInterval,
+      Runnable logFlushHook)
       throws IOException {
     this.engine = engine;
     this.minEntryInterval = minEntryInterval;
@@ -71,7 +72,8 @@ public final class Replica {
             checkpoints,
             transfer,
             boundsFile,
-            Math.min(MAX_ENTRIES_PER_CHECKPOINT, retainedEntryCount));
+            Math.min(MAX_ENTRIES_PER_CHECKPOINT, retainedEntryCount),
+            logFlushHook);
     RaftGroup group = RaftSettings.createGroup(cluster);
     groupId = group.getGroupId();
     metadataRepair = new MetadataRepair(directory, groupId);

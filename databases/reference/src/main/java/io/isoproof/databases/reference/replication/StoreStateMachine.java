@@ -50,6 +50,7 @@ final class StoreStateMachine extends BaseStateMachine {
   private final CheckpointTransfer transfer;
   private final BoundsFile boundsFile;
   private final int checkpointInterval;
+  private final Runnable logFlushHook;
   private final ExecutorService checkpointThread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("checkpoint").factory());
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
@@ -66,7 +67,9 @@ final class StoreStateMachine extends BaseStateMachine {
       CheckpointStore checkpoints,
       CheckpointTransfer transfer,
       BoundsFile boundsFile,
-      int checkpointInterval) {
+      int checkpointInterval,
+      Runnable logFlushHook) {
+    this.logFlushHook = logFlushHook;
     this.boundsFile = boundsFile;
     this.checkpointInterval = checkpointInterval;
     this.engine = engine;
@@ -127,6 +130,13 @@ final class StoreStateMachine extends BaseStateMachine {
         ByteBuffer.wrap(entry.getStateMachineLogEntry().getLogData().toByteArray()));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /** Ratis calls this on the thread that writes its log, before it syncs that. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    logFlushHook.run();
+    return CompletableFuture.completedFuture(null);
   }
 
   private RaftLog getRaftLog() {

@@ -54,7 +54,8 @@ public final class NodeMain {
             options.retainedEntryCount(),
             engine,
             checkpoints,
-            pacing::getEntryInterval);
+            pacing::getEntryInterval,
+            options.bug().createLogFlushHook());
     new ServerBootstrap()
         .group(Frames.createEventLoop("client-port"))
         .channel(NioServerSocketChannel.class)

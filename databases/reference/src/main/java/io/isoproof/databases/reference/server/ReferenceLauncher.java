@@ -64,6 +64,11 @@ public final class ReferenceLauncher implements NodeLauncher {
         command, Map.of(AccessToken.VARIABLE, cluster.getOption(PluginOption.RUN_SECRET)), "TERM");
   }
 
+  @Override
+  public List<Path> getVolatileFiles(Node node, Path directory) {
+    return List.of(BoundsFile.resolvePath(cluster.runId(), node));
+  }
+
   private static String getAbsoluteClassPath() {
     return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
