@@ -1,13 +1,13 @@
 package io.isoproof.agent;
 
 import io.isoproof.agent.config.AgentConfiguration;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.CellAssignment;
 import io.isoproof.agent.protocol.CoordinatorRequest.Register;
 import io.isoproof.agent.service.AgentService;
@@ -108,7 +108,7 @@ public final class Agent implements AutoCloseable {
   /** Recovers the run of an earlier incarnation, heals its faults, and starts dialing. */
   public static Agent start(AgentConfiguration configuration) throws IOException {
     Machine machine = Machine.inspect(configuration);
-    String firewallProblem = machine.missingCapabilities().get(Capability.PARTITION);
+    String firewallProblem = machine.missingRequirements().get(FaultTypes.PARTITION.getName());
     if (configuration.firewall() && firewallProblem != null) {
       throw new IOException("--firewall needs root and nftables: " + firewallProblem);
     }

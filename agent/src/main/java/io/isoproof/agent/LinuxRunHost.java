@@ -5,6 +5,7 @@ import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.network.TcpProbe;
 import io.isoproof.agent.os.CpuTimes;
@@ -21,12 +22,14 @@ import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.agent.service.RunHost;
+import io.isoproof.api.FaultType;
 import io.isoproof.api.Node;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -92,6 +95,11 @@ final class LinuxRunHost implements RunHost {
   @Override
   public UndoLog getUndoLog() {
     return new FileUndoLog(createEndedRun().resolveStateDirectory());
+  }
+
+  @Override
+  public Optional<FaultType> findFaultType(String kind) {
+    return FaultTypes.findBuiltInType(kind);
   }
 
   @Override

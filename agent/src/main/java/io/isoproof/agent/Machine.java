@@ -3,12 +3,13 @@ package io.isoproof.agent;
 import com.sun.management.OperatingSystemMXBean;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.network.Network;
-import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.protocol.AgentDescription;
-import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.DiskSpace;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.FaultType;
+import io.isoproof.api.LinkFaultType;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record Machine(
     AgentConfiguration configuration,
     boolean nodeNamespaces,
-    Map<Capability, String> missingCapabilities,
+    Map<String, String> missingRequirements,
     Map<String, Map<String, String>> optionDigests) {
   /** The version of Isoproof that this process runs. */
   public static final String VERSION =
@@ -31,12 +33,15 @@ public record Machine(
           Machine.class.getPackage().getImplementationVersion(), "development");
 
   static Machine inspect(AgentConfiguration configuration) throws IOException {
-    Map<Capability, String> missing = new TreeMap<>(Network.findMissingCapabilities(configuration));
-    try {
-      ClockLibrary.describeLibrary();
-    } catch (IOException e) {
-      missing.put(Capability.CLOCK_OFFSET, String.valueOf(e.getMessage()));
+    Optional<String> networkProblem = Network.findMissingRequirement(configuration);
+    Map<String, String> missing = new TreeMap<>();
+    for (FaultType type : FaultTypes.BUILT_IN) {
+      networkProblem
+          .filter(_ -> type instanceof LinkFaultType)
+          .or(type::findMissingRequirement)
+          .ifPresent(reason -> missing.put(type.getName(), reason));
     }
+
     Map<String, Map<String, String>> optionDigests = new TreeMap<>();
     if (configuration.ownerPid() == null) { // A local run's agent has the test file's options.
       optionDigests.putAll(configuration.databaseOptions());
@@ -66,7 +71,7 @@ public record Machine(
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
         space.freeBytes(),
         space.freeScratchBytes(),
-        missingCapabilities,
+        missingRequirements,
         configuration.directory(),
         activeRun,
         epoch,

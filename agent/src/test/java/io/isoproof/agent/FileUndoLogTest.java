@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.kind.FaultTypes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileUndoLogTest {
   @Test
   void tornEntryHidesNeitherEarlierNorLaterEntries(@TempDir Path directory) throws IOException {
-    UndoLog.Entry earlier = new UndoLog.Intent(0, new Fault.Pause(List.of("n1")));
-    UndoLog.Entry later = new UndoLog.Intent(1, new Fault.ClockOffset(List.of("n1"), -5));
+    UndoLog.Entry earlier =
+        new UndoLog.Intent(0, new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n1")));
+    UndoLog.Entry later =
+        new UndoLog.Intent(
+            1, new Fault.ProcessFault("clock-offset", Map.of("offset", "-5s"), List.of("n1")));
     new FileUndoLog(directory).appendEntry(earlier);
     Files.writeString(
         directory.resolve("undo.jsonl"), "\n{\"type\":\"Int\0\0", StandardOpenOption.APPEND);

@@ -1,21 +1,23 @@
 package io.isoproof.api;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Map;
 
 /**
  * One fault on one node. The methods that act on the node return the evidence. Of the faults that
  * stop or suspend a node together, the last one to end starts or resumes it.
  */
-public interface FaultContext extends NodeContext {
+public interface FaultContext {
   /** Returns a number that is unique in the run. */
   long getFaultId();
 
   /** Returns the value of each {@link FaultType#getParameters parameter}, by name. */
   Map<String, String> getParameters();
 
-  /** Sends SIGKILL to all of the node's processes, and waits for their exit. */
+  /**
+   * Sends SIGKILL to all of the node's processes, and waits for their exit. An undo may call it
+   * too, to have the node restarted.
+   */
   String killNode() throws IOException;
 
   /** Stops the node cleanly. */
@@ -23,9 +25,6 @@ public interface FaultContext extends NodeContext {
 
   /** Sends SIGSTOP to all of the node's processes. */
   String suspendNode() throws IOException;
-
-  /** Shifts the node's wall clock until the heal. */
-  String shiftClock(Duration offset) throws IOException;
 
   /**
    * Exempts the node's exits from {@code node-exits} until the heal. A node that exits stays down,

@@ -1,29 +1,52 @@
 package io.isoproof.api;
 
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** A key of a fault in a test file. A fault gets each value as text, with the default applied. */
 public sealed interface FaultParameter {
   String name();
 
+  String formatDefaultValue();
+
   /** One of {@code values}. The first is the default. */
-  record Choice(String name, List<String> values) implements FaultParameter {}
+  record Choice(String name, List<String> values) implements FaultParameter {
+    @Override
+    public String formatDefaultValue() {
+      return values.getFirst();
+    }
+  }
 
   /** A decimal integer from {@code minimum} to {@code maximum}. */
   record IntegerRange(String name, int minimum, int maximum, int defaultValue)
-      implements FaultParameter {}
-
-  /** A positive or negative duration, in whole milliseconds. */
-  record SignedDuration(String name, Duration defaultValue) implements FaultParameter {
-    private static final String UNIT = "ms";
-
-    public static String formatValue(Duration value) {
-      return value.toMillis() + UNIT;
+      implements FaultParameter {
+    public int getValue(Map<String, String> parameters) {
+      return Integer.parseInt(parameters.get(name));
     }
 
-    public static Duration parseValue(String value) {
-      return Duration.ofMillis(Long.parseLong(value.substring(0, value.length() - UNIT.length())));
+    @Override
+    public String formatDefaultValue() {
+      return Integer.toString(defaultValue);
+    }
+  }
+
+  /**
+   * A positive or negative duration, as seconds with up to three decimals, such as {@code -1.5s}.
+   */
+  record SignedDuration(String name, Duration defaultValue) implements FaultParameter {
+    public static String formatValue(Duration value) {
+      return BigDecimal.valueOf(value.toMillis(), 3).stripTrailingZeros().toPlainString() + "s";
+    }
+
+    public Duration getValue(Map<String, String> parameters) {
+      return Duration.parse("PT" + parameters.get(name));
+    }
+
+    @Override
+    public String formatDefaultValue() {
+      return formatValue(defaultValue);
     }
   }
 }

@@ -1,13 +1,9 @@
 package io.isoproof.api;
 
-import java.io.IOException;
 import java.util.Optional;
 
 /**
  * A fault on single nodes. Each method runs in the node's agent, concurrently for several nodes.
- *
- * <p>The three methods with a {@link NodeContext} are called for every node of a run whose schedule
- * has this kind. They must be idempotent.
  */
 public non-sealed interface NodeFaultType extends FaultType {
   /**
@@ -43,22 +39,4 @@ public non-sealed interface NodeFaultType extends FaultType {
   default Optional<String> formatUndoCommand(FaultContext context) {
     return Optional.empty();
   }
-
-  /**
-   * Runs before each start of a node, and before anything reads or writes its directory.
-   *
-   * @param firstStart whether the directory's content is then deleted and initialized
-   */
-  default void prepareNode(NodeContext context, boolean firstStart) throws IOException {}
-
-  /** Runs when a node passes its first readiness check of the run. */
-  default void completeNodeSetUp(NodeContext context) throws IOException {}
-
-  /**
-   * Removes what {@link #prepareNode} has set up, when the run or {@code isoproof heal} has stopped
-   * the node and collected its logs. After an exception, the run needs {@code isoproof heal}.
-   *
-   * @param deleteData whether the node's directory is then deleted
-   */
-  default void releaseNode(NodeContext context, boolean deleteData) throws IOException {}
 }

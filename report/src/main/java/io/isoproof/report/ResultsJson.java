@@ -16,7 +16,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.proof.json.JsonDocuments;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.run.log.ControlRecord;
-import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ReleasedParameters;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
@@ -50,15 +51,6 @@ public final class ResultsJson {
   @JsonTypeInfo(use = JsonTypeInfo.Id.NONE)
   private interface WithoutTypeName {}
 
-  private static final Map<FaultKind, String> PARAMETER_BY_FAULT_KIND =
-      Map.of(
-          FaultKind.PARTITION,
-          "shape",
-          FaultKind.PACKET_LOSS,
-          "loss-percent",
-          FaultKind.CLOCK_OFFSET,
-          "offset-millis");
-
   private ResultsJson() {}
 
   public static String formatReport(Report report) {
@@ -79,7 +71,7 @@ public final class ResultsJson {
   /** Returns the content of results.json. */
   public static JsonDocuments.Content encodeReport(Report report) {
     ObjectNode root = MAPPER.valueToTree(RunResults.summarizeReport(report));
-    root.path("faults").forEach(ResultsJson::removeUnusedParameters);
+    root.path("faults").forEach(ResultsJson::addReleasedParameters);
     root.path("clusters").forEach(ResultsJson::removeEmptyProofs);
     ObjectNode anomalies = root.putObject(ANOMALIES_FIELD);
     for (ProofFile file : report.listProofFiles()) {
@@ -137,14 +129,10 @@ public final class ResultsJson {
     }
   }
 
-  /** Omits the parameters that belong to other kinds of fault. */
-  private static void removeUnusedParameters(JsonNode fault) {
+  private static void addReleasedParameters(JsonNode fault) {
     ObjectNode specification = fault.withObjectProperty("specification");
-    PARAMETER_BY_FAULT_KIND.forEach(
-        (kind, parameter) -> {
-          if (!MAPPER.valueToTree(kind).equals(specification.get("kind"))) {
-            specification.remove(parameter);
-          }
-        });
+    ReleasedParameters.createResultsFields(
+            MAPPER.convertValue(specification, FaultSpecification.class))
+        .forEach((name, value) -> specification.set(name, MAPPER.valueToTree(value)));
   }
 }

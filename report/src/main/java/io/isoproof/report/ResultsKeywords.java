@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.api.FaultEffect;
 import io.isoproof.checker.CountUnit;
 import io.isoproof.checker.Verdict;
 import io.isoproof.run.outcome.RunOutcome.Kind;
@@ -17,7 +18,7 @@ import io.isoproof.run.schedule.Keywords;
 import java.io.IOException;
 import java.util.function.Function;
 
-/** The spelling of verdicts, outcomes and units in results.json. */
+/** The spelling of verdicts, outcomes, units and effects in results.json. */
 final class ResultsKeywords {
   private ResultsKeywords() {}
 
@@ -26,6 +27,7 @@ final class ResultsKeywords {
     addEnum(module, Verdict.class, ResultsKeywords::encodeVerdict);
     addEnum(module, Kind.class, Keywords::formatKeyword);
     addEnum(module, CountUnit.class, Keywords::formatKeyword);
+    addEnum(module, FaultEffect.class, Keywords::formatKeyword);
     return module;
   }
 

@@ -5,7 +5,7 @@ import static io.isoproof.report.RunFixture.SERIAL;
 import static io.isoproof.report.RunFixture.WRITE_SKEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
 import java.io.File;
@@ -94,7 +94,7 @@ class BrowserTest {
     openReport(
         new RunFixture()
             .addTransactions(READ_SKEW)
-            .addHealedFault(FaultKind.PARTITION, 8, 14, true));
+            .addHealedFault(FaultTypes.PARTITION, 8, 14, true));
 
     assertThat(readFirstScreen("#verdict")).isEqualTo("Invalid");
     assertThat(readFirstScreen("header")).contains("G-single-item");
@@ -115,7 +115,7 @@ class BrowserTest {
   @Test
   void draggingOnOnePlotZoomsAllAndHoveringNamesTheFault() throws IOException {
     openReport(
-        new RunFixture().addTransactions(READ_SKEW).addHealedFault(FaultKind.CRASH, 25, 35, true));
+        new RunFixture().addTransactions(READ_SKEW).addHealedFault(FaultTypes.CRASH, 25, 35, true));
     List<?> fullRanges = listDistinctTimeRanges();
     WebElement plot = browser.findElements(By.className("u-over")).get(1);
     browser.executeScript("document.getElementById('timeline').scrollIntoView()");

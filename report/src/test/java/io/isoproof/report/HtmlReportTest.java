@@ -6,8 +6,8 @@ import static io.isoproof.report.RunFixture.SERIAL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.report.html.RunIndex;
-import io.isoproof.run.schedule.FaultKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,9 +26,9 @@ class HtmlReportTest {
         renderPage(
             new RunFixture()
                 .addTransactions(READ_SKEW)
-                .addHealedFault(FaultKind.CRASH, 1, 9, true)
-                .addHealedFault(FaultKind.PAUSE, 9, 12, true)
-                .addHealedFault(FaultKind.RESTART, 9, 12, false));
+                .addHealedFault(FaultTypes.CRASH, 1, 9, true)
+                .addHealedFault(FaultTypes.PAUSE, 9, 12, true)
+                .addHealedFault(FaultTypes.RESTART, 9, 12, false));
 
     Element anomaly = page.expectFirst("#G-single-item .anomaly");
     assertThat(anomaly.select("svg .node").eachText()).containsExactly("T1", "T2");
@@ -58,7 +58,7 @@ class HtmlReportTest {
     RunFixture run = new RunFixture("week", 79_999);
     String longText = "<&>".repeat(500);
     for (int index = 0; index < 4000; index++) {
-      run.addHealedFault(FaultKind.PARTITION, index * 10, index * 10 + 5, true);
+      run.addHealedFault(FaultTypes.PARTITION, index * 10, index * 10 + 5, true);
     }
     for (int index = 0; index < 400; index++) {
       run.addStuckFault(longText, "isoproof heal runs/1").addProcessExit(longText).addGap();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.checker.Verdict;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.report.output.ReportDirectory;
@@ -16,7 +17,6 @@ import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.placement.Cell;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
@@ -243,7 +243,7 @@ class MergedReportTest {
   void missingCellIsReportedWithTheAnomaliesAndOpenFaultsOfItsLastStatus() throws IOException {
     Cell cell = mergeCells(CellState.VALID, CellState.DESTROYED).listCells().getLast().cell();
     FaultSpecification pause =
-        new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.ONE)
+        new FaultSpecification(FaultTypes.PAUSE, TargetRole.DATABASE, TargetSelector.ONE)
             .withTargets(TargetSelector.NAMED, List.of("c2n1"));
     List<FaultRecord> faults = List.of(FaultRecord.createIntent(1, pause, List.of("a2"), 0));
     RunFiles run = new RunFiles(directory);
@@ -341,7 +341,7 @@ class MergedReportTest {
                 RunFixture.createConfiguration(
                     "nightly", 60, cell.firstClusterIndex(), maxLostCount),
                 new Placement(List.of(), List.of(node)))
-            .addHealedFault(FaultKind.CRASH, 1, 2, true)
+            .addHealedFault(FaultTypes.CRASH, 1, 2, true)
             .addTransactions(state.name().startsWith("INVALID") ? READ_SKEW : SERIAL);
     return switch (state) {
       case GAP -> fixture.addGap();

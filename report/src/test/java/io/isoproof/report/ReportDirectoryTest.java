@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.checker.Verdict;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.json.ProofJson;
@@ -16,7 +17,6 @@ import io.isoproof.proof.verify.ProofVerifier;
 import io.isoproof.report.output.FetchedResults;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.log.ConvergenceSampled;
-import io.isoproof.run.schedule.FaultKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
@@ -38,7 +38,7 @@ class ReportDirectoryTest {
   void writesEllesFieldsAndVerifiableProofs() throws IOException {
     new RunFixture()
         .addTransactions(READ_SKEW)
-        .addHealedFault(FaultKind.CRASH, 1, 2, true)
+        .addHealedFault(FaultTypes.CRASH, 1, 2, true)
         .writeReport(directory);
 
     JsonNode results = readJson("results.json");
@@ -53,7 +53,7 @@ class ReportDirectoryTest {
     assertThat(results.at("/faults/0/state").asText()).isEqualTo("healed");
     assertThat(results.at("/faults/0/specification").fieldNames())
         .toIterable()
-        .containsExactlyInAnyOrder("kind", "role", "selector", "targets");
+        .containsExactlyInAnyOrder("kind", "effect", "parameters", "role", "selector", "targets");
     assertThat(results.at("/anomalies/G-single-item/0"))
         .isEqualTo(readJson("proofs/G-single-item-1.json"));
     ProofVerifier.verifyProof(

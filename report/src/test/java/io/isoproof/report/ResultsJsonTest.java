@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.checker.Verdict;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.schedule.FaultKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ class ResultsJsonTest {
     CheckReport report =
         new RunFixture()
             .addTransactions(READ_SKEW)
-            .addHealedFault(FaultKind.PARTITION, 1, 2, true)
+            .addHealedFault(FaultTypes.PARTITION, 1, 2, true)
             .addStuckFault("n2", "undo")
             .addProcessExit("code 3")
             .loseMachine(new Placement.Location("n1", "a1", "host", 1))
@@ -33,8 +33,6 @@ class ResultsJsonTest {
 
     assertThat(ResultsJson.readResults(directory))
         .usingRecursiveComparison()
-        // The file omits the parameters of other kinds of fault.
-        .ignoringFieldsMatchingRegexes(".*specification\\.(shape|lossPercent|offsetMillis)")
         .isEqualTo(RunResults.summarizeReport(report));
   }
 

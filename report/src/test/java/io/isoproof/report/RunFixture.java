@@ -2,6 +2,8 @@ package io.isoproof.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.api.FaultType;
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.Checker;
 import io.isoproof.history.jepsen.JepsenHistory;
@@ -18,7 +20,6 @@ import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
@@ -140,14 +141,14 @@ final class RunFixture {
     return this;
   }
 
-  RunFixture addHealedFault(FaultKind kind, int startSecond, int endSecond, boolean effective) {
+  RunFixture addHealedFault(FaultType kind, int startSecond, int endSecond, boolean effective) {
     records.add(applyFault(kind, "n1", startSecond, effective).toHealed(toMillis(endSecond)));
     return this;
   }
 
   RunFixture addStuckFault(String node, String undoCommand) {
     records.add(
-        applyFault(FaultKind.PAUSE, node, 50, true)
+        applyFault(FaultTypes.PAUSE, node, 50, true)
             .toStuck("the agent is unreachable", undoCommand));
     return this;
   }
@@ -202,7 +203,7 @@ final class RunFixture {
     }
   }
 
-  private FaultRecord applyFault(FaultKind kind, String node, int second, boolean effective) {
+  private FaultRecord applyFault(FaultType kind, String node, int second, boolean effective) {
     FaultSpecification specification =
         new FaultSpecification(kind, TargetRole.DATABASE, TargetSelector.ONE)
             .withTargets(TargetSelector.NAMED, List.of(node));

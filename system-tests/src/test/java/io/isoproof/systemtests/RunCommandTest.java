@@ -10,7 +10,6 @@ import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
 import java.net.URI;
@@ -216,8 +215,7 @@ class RunCommandTest {
       assertThat(run.readLog().getFaults().subList(0, 4))
           .allMatch(RunCommandTest::isHealedAfterEffect)
           .map(fault -> fault.specification().kind())
-          .containsExactlyInAnyOrder(
-              FaultKind.CRASH, FaultKind.RESTART, FaultKind.PAUSE, FaultKind.PARTITION);
+          .containsExactlyInAnyOrder("crash", "restart", "pause", "partition");
       verifySkippedFaults(run.readLog());
       assertThat(run.runCommand("check").exitCode()).isZero();
     }

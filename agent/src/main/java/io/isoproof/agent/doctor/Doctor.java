@@ -8,15 +8,16 @@ import io.isoproof.agent.Agent;
 import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.Machine;
 import io.isoproof.agent.config.AgentConfiguration;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
-import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentProtocols;
-import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.DiskSpace;
+import io.isoproof.api.FaultType;
+import io.isoproof.api.NodeFaultType;
 import io.isoproof.history.codec.CompressionLibrary;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.ConnectionHandler;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -58,9 +60,24 @@ public record Doctor(
             "node processes",
             configuration.firewall() ? ERROR : WARNING,
             Doctor::checkProcessAccess));
-    findings.add(runCheck("clock offsets", WARNING, ClockLibrary::describeLibrary));
+    findings.addAll(examineNodeFaults());
     findings.add(runCheck("disk", ERROR, this::checkDisk));
     findings.add(runCheck("earlier runs", ERROR, this::checkEarlierRuns));
+    return findings;
+  }
+
+  private static List<Finding> examineNodeFaults() {
+    List<Finding> findings = new ArrayList<>();
+    StringJoiner availableKinds = new StringJoiner(", ");
+    for (FaultType type : FaultTypes.BUILT_IN) {
+      if (type instanceof NodeFaultType) {
+        type.findMissingRequirement()
+            .ifPresentOrElse(
+                reason -> findings.add(new Finding(WARNING, type.getName(), reason)),
+                () -> availableKinds.add(type.getName()));
+      }
+    }
+    findings.addFirst(new Finding(Finding.Severity.OK, "node faults", availableKinds.toString()));
     return findings;
   }
 
@@ -121,7 +138,7 @@ public record Doctor(
   }
 
   private String checkFirewall() throws IOException {
-    String problem = Network.findMissingCapabilities(configuration).get(Capability.PARTITION);
+    String problem = Network.findMissingRequirement(configuration).orElse(null);
     if (problem != null) {
       throw new IOException(problem);
     }

@@ -2,6 +2,7 @@ package io.isoproof.agent.fault;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.isoproof.api.FaultType;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -12,85 +13,50 @@ import java.util.SortedSet;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 @JsonSubTypes({
-  @JsonSubTypes.Type(Fault.Crash.class),
-  @JsonSubTypes.Type(Fault.Restart.class),
-  @JsonSubTypes.Type(Fault.Pause.class),
-  @JsonSubTypes.Type(Fault.ClockOffset.class),
-  @JsonSubTypes.Type(Fault.Partition.class),
-  @JsonSubTypes.Type(Fault.PacketLoss.class),
+  @JsonSubTypes.Type(Fault.ProcessFault.class),
+  @JsonSubTypes.Type(Fault.LinkFault.class),
   @JsonSubTypes.Type(Fault.RecorderPartition.class)
 })
 public sealed interface Fault {
-  /** A fault for the agents that supervise the named processes. */
-  sealed interface ProcessFault extends Fault {
-    List<String> processNames();
+  /** Returns the name of the fault's {@link io.isoproof.api.FaultType}. */
+  String kind();
+
+  Map<String, String> parameters();
+
+  /**
+   * A fault for the agents that supervise the named processes. The heal starts no worker process,
+   * because the coordinator must give that a new stream ID. The name {@code
+   * ProcessStatus.AGENT_PROCESS_NAME} kills the agent.
+   */
+  record ProcessFault(String kind, Map<String, String> parameters, List<String> processNames)
+      implements Fault {
+    public ProcessFault(FaultType type, List<String> processNames) {
+      this(type.getName(), Map.of(), processNames);
+    }
   }
+
+  /** A fault that an agent applies with its packet filter. */
+  sealed interface NetworkFault extends Fault {}
 
   /**
    * A fault for the agents at both ends of each link. The agents of {@link Link#CLIENTS} are those
    * with worker processes.
+   *
+   * @param undeclaredPorts each node's ports beyond the declared ones, as its agent has reported
+   *     them
    */
-  sealed interface NetworkFault extends Fault {}
-
-  /** A fault on the links of database nodes. */
-  sealed interface LinkFault extends NetworkFault {
-    List<Link> links();
-
-    /** Returns each node's ports beyond the declared ones, as its agent has reported them. */
-    Map<String, SortedSet<Integer>> undeclaredPorts();
-
-    LinkFault withUndeclaredPorts(Map<String, SortedSet<Integer>> portsByNode);
-  }
-
-  /**
-   * Kills each process tree with SIGKILL. Healing starts it again, except for a worker process,
-   * which the coordinator must start with a new stream ID. The name {@code
-   * ProcessStatus.AGENT_PROCESS_NAME} kills the agent.
-   */
-  record Crash(List<String> processNames) implements ProcessFault {}
-
-  /** Stops each process cleanly. Healing is the same as for {@link Crash}. */
-  record Restart(List<String> processNames) implements ProcessFault {}
-
-  /** Stops each process tree with SIGSTOP. Healing sends SIGCONT. */
-  record Pause(List<String> processNames) implements ProcessFault {}
-
-  /** Shifts the wall clock that each database node reads. */
-  record ClockOffset(List<String> processNames, long offsetMillis) implements ProcessFault {}
-
-  /** Drops every packet on the links. */
-  record Partition(List<Link> links, Map<String, SortedSet<Integer>> undeclaredPorts)
-      implements LinkFault {
-    public Partition(List<Link> links) {
-      this(links, Map.of());
-    }
-
-    @Override
+  record LinkFault(
+      String kind,
+      Map<String, String> parameters,
+      List<Link> links,
+      Map<String, SortedSet<Integer>> undeclaredPorts)
+      implements NetworkFault {
     public LinkFault withUndeclaredPorts(Map<String, SortedSet<Integer>> portsByNode) {
-      return new Partition(links, portsByNode);
+      return new LinkFault(kind, parameters, links, portsByNode);
     }
   }
 
-  /** Drops each packet on the links with {@code probability}. */
-  record PacketLoss(
-      List<Link> links, double probability, Map<String, SortedSet<Integer>> undeclaredPorts)
-      implements LinkFault {
-    public PacketLoss {
-      if (!(probability > 0 && probability <= 1)) {
-        throw new IllegalArgumentException("probability must be in (0, 1], but is " + probability);
-      }
-    }
-
-    public PacketLoss(List<Link> links, double probability) {
-      this(links, probability, Map.of());
-    }
-
-    @Override
-    public LinkFault withUndeclaredPorts(Map<String, SortedSet<Integer>> portsByNode) {
-      return new PacketLoss(links, probability, portsByNode);
-    }
-  }
-
-  /** Cuts worker processes from all recorders, but not from the database. */
-  record RecorderPartition(List<String> workerNames) implements NetworkFault {}
+  /** A fault on the links between worker processes and all recorders. */
+  record RecorderPartition(String kind, Map<String, String> parameters, List<String> workerNames)
+      implements NetworkFault {}
 }

@@ -1,20 +1,21 @@
 package io.isoproof.agent.fault;
 
 import io.isoproof.agent.fault.Fault.NetworkFault;
+import io.isoproof.api.LinkFaultType.LinkControl;
 import java.io.IOException;
 import java.util.Optional;
 
 /** Drops the packets of a run's processes. Thread-safe. */
 public interface NetworkFaults {
-  /** Runs the probes that precede a fault, so that {@link #applyFault} need not wait for them. */
+  /** Runs the probes that precede a fault, so that its application need not wait for them. */
   default void prepareFault(NetworkFault fault) throws IOException {}
 
   /**
-   * Applies a fault, and returns the evidence of its effect.
+   * Returns the control with which a fault's type installs its rules.
    *
    * @param onInjected is run when the rules are installed
    */
-  String applyFault(long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected)
+  LinkControl selectLinks(long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected)
       throws IOException;
 
   /** See {@link FaultActuator#findLostEffect}. */

@@ -6,6 +6,7 @@ import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.LinkFaultType.LinkControl;
 import io.isoproof.api.Node;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.transport.Addresses;
@@ -116,23 +117,40 @@ final class FilteredNetwork implements Network {
   }
 
   @Override
-  public String applyFault(long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected)
-      throws IOException {
+  public LinkControl selectLinks(
+      long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected) throws IOException {
     Plan plan = planFault(fault);
-    synchronized (getClusterLock(plan)) {
-      activePlans.put(faultId, plan);
-      Optional<Route> uncutRoute =
-          fault instanceof Fault.PacketLoss ? Optional.empty() : findWorkingUncutRoute(plan);
-      double probability = fault instanceof Fault.PacketLoss loss ? loss.probability() : 1;
-      synchronized (filter) {
-        filter.installRules(faultId, plan.rules(), probability, leaseMillis);
+    return new LinkControl() {
+      @Override
+      public String cutLinks() throws IOException {
+        synchronized (getClusterLock(plan)) {
+          Optional<Route> uncutRoute = findWorkingUncutRoute(plan);
+          installRules(1);
+          return confirmPartition(plan, uncutRoute);
+        }
       }
-      onInjected.run();
-      confirmServers(plan);
-      return fault instanceof Fault.PacketLoss
-          ? confirmPacketLoss(faultId, plan)
-          : confirmPartition(plan, uncutRoute);
-    }
+
+      @Override
+      public String dropPackets(double probability) throws IOException {
+        if (!(probability > 0 && probability <= 1)) {
+          throw new IllegalArgumentException(
+              "probability must be in (0, 1], but is " + probability);
+        }
+        synchronized (getClusterLock(plan)) {
+          installRules(probability);
+          return confirmPacketLoss(faultId, plan);
+        }
+      }
+
+      private void installRules(double dropProbability) throws IOException {
+        activePlans.put(faultId, plan);
+        synchronized (filter) {
+          filter.installRules(faultId, plan.rules(), dropProbability, leaseMillis);
+        }
+        onInjected.run();
+        confirmServers(plan);
+      }
+    };
   }
 
   private Object getClusterLock(Plan plan) {

@@ -2,13 +2,13 @@ package io.isoproof.agent.network;
 
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.fault.NetworkFaults;
-import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.function.Supplier;
 
@@ -39,23 +39,16 @@ public interface Network extends NetworkFaults {
     return !configuration.firewall() && PrivateNamespace.isEntered();
   }
 
-  /** Returns the network faults that this machine cannot apply, each with the reason. */
-  static Map<Capability, String> findMissingCapabilities(AgentConfiguration configuration)
+  /** Returns why this machine can apply no network fault, with the remedy. */
+  static Optional<String> findMissingRequirement(AgentConfiguration configuration)
       throws IOException {
     if (usesNodeNamespaces(configuration)) {
-      return NftablesFilter.findProblem()
-          .map(reason -> Map.of(Capability.PACKET_LOSS, reason))
-          .orElse(Map.of());
+      return Optional.empty();
     }
-    String reason =
-        configuration.firewall()
-            ? NftablesFilter.findProblem()
-                .or(() -> SharedAddressTopology.findProblem(configuration.firstGroupId()))
-                .orElse(null)
-            : UnfilteredNetwork.REASON;
-    return reason == null
-        ? Map.of()
-        : Map.of(Capability.PARTITION, reason, Capability.PACKET_LOSS, reason);
+    return configuration.firewall()
+        ? NftablesFilter.findProblem()
+            .or(() -> SharedAddressTopology.findProblem(configuration.firstGroupId()))
+        : Optional.of(UnfilteredNetwork.REASON);
   }
 
   /** Returns the command prefix under which the packets of {@code node} can be identified. */

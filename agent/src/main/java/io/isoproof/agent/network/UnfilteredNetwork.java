@@ -1,6 +1,7 @@
 package io.isoproof.agent.network;
 
 import io.isoproof.agent.fault.Fault.NetworkFault;
+import io.isoproof.api.LinkFaultType.LinkControl;
 import io.isoproof.api.Node;
 import java.io.IOException;
 import java.util.List;
@@ -21,8 +22,8 @@ final class UnfilteredNetwork implements Network {
   }
 
   @Override
-  public String applyFault(long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected)
-      throws IOException {
+  public LinkControl selectLinks(
+      long faultId, NetworkFault fault, long leaseMillis, Runnable onInjected) throws IOException {
     throw new IOException(REASON);
   }
 

@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Provides the preloaded library that shifts a node's clock: the configured one, else the bundled
@@ -24,11 +25,16 @@ public final class ClockLibrary {
 
   private ClockLibrary() {}
 
-  /** Describes the library that nodes would load, or fails with the remedy. */
-  public static String describeLibrary() throws IOException {
-    return usesBundledLibrary()
-        ? "the bundled library, built with cc"
-        : findInstalledLibrary().toString();
+  /** Returns the remedy if this machine has no library. */
+  public static Optional<String> findProblem() {
+    try {
+      if (!usesBundledLibrary()) {
+        findInstalledLibrary();
+      }
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
   }
 
   /** Returns the library, and builds it in {@code directory} if necessary. Not thread-safe. */

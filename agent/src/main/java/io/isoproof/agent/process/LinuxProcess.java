@@ -1,8 +1,6 @@
 package io.isoproof.agent.process;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessSet;
@@ -136,15 +134,20 @@ abstract sealed class LinuxProcess implements ProcessControl permits HarnessProc
   }
 
   @Override
-  public String formatUndoCommand(ProcessFault fault) {
-    return switch (fault) {
-      case Fault.Crash _, Fault.Restart _ -> planner.formatHealCommand();
-      case Fault.Pause _ ->
-          getProcesses().findMembers().stream()
-              .map(member -> Long.toString(member.pid()))
-              .collect(Collectors.joining(" ", "kill -CONT ", ""));
-      case Fault.ClockOffset _ -> getClockOffsets().formatUndoCommand(name);
-    };
+  public String formatClockResetCommand() {
+    return getClockOffsets().formatUndoCommand(name);
+  }
+
+  @Override
+  public String formatResumeCommand() {
+    return getProcesses().findMembers().stream()
+        .map(member -> Long.toString(member.pid()))
+        .collect(Collectors.joining(" ", "kill -CONT ", ""));
+  }
+
+  @Override
+  public String formatHealCommand() {
+    return planner.formatHealCommand();
   }
 
   @Override

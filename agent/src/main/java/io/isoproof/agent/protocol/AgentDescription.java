@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param nodeNamespaces whether each node gets a network namespace and an address of its own
  * @param roles the roles that the machine's configuration allows
  * @param freeDiskBytes as in {@link DiskSpace}, like {@code freeScratchBytes}
- * @param missingCapabilities the faults that cannot be applied, each with the reason and the remedy
+ * @param missingRequirements the built-in fault kinds that cannot be applied, each with the reason
+ *     and the remedy
  * @param directory the directory that holds one run directory for each run ID
  * @param activeRun the run that the agent serves, without secret options
  * @param epoch the highest epoch accepted for {@code activeRun}
@@ -33,7 +34,7 @@ public record AgentDescription(
     long memoryBytes,
     long freeDiskBytes,
     @Nullable Long freeScratchBytes,
-    Map<Capability, String> missingCapabilities,
+    Map<String, String> missingRequirements,
     String directory,
     @Nullable RunAssignment activeRun,
     long epoch,
@@ -68,7 +69,7 @@ public record AgentDescription(
       long memoryBytes,
       long freeDiskBytes,
       @Nullable Long freeScratchBytes,
-      Map<Capability, String> missingCapabilities,
+      Map<String, String> missingRequirements,
       String directory,
       @Nullable RunAssignment activeRun,
       long epoch,
@@ -84,7 +85,7 @@ public record AgentDescription(
         memoryBytes,
         freeDiskBytes,
         freeScratchBytes,
-        missingCapabilities,
+        missingRequirements,
         directory,
         activeRun,
         epoch,
@@ -110,7 +111,7 @@ public record AgentDescription(
         memoryBytes,
         freeDiskBytes,
         freeScratchBytes,
-        missingCapabilities,
+        missingRequirements,
         directory,
         activeRun,
         epoch,

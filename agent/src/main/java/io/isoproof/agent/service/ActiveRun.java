@@ -88,7 +88,7 @@ final class ActiveRun {
     if (!resume) {
       processFaults.disableRestarts();
     }
-    actuator = new MachineActuator(processFaults, runHost.getNetworkFaults());
+    actuator = new MachineActuator(runHost, processFaults, runHost.getNetworkFaults());
     faults =
         FaultStateMachine.recover(
             runHost.getUndoLog(), actuator, host::getClockMillis, host::mapConcurrently);

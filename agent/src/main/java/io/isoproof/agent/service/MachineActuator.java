@@ -5,6 +5,9 @@ import io.isoproof.agent.fault.Fault.NetworkFault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.fault.FaultActuator;
 import io.isoproof.agent.fault.NetworkFaults;
+import io.isoproof.api.FaultType;
+import io.isoproof.api.LinkFaultType;
+import io.isoproof.api.NodeFaultType;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -13,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Routes each fault to this machine's processes or network, and logs the result. */
-record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
+record MachineActuator(RunHost runHost, ProcessFaults processFaults, NetworkFaults network)
     implements FaultActuator {
   private static final Logger LOGGER = LoggerFactory.getLogger(MachineActuator.class);
 
@@ -29,14 +32,19 @@ record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
   public Effect applyFault(long faultId, Fault fault, long leaseMillis, Runnable onInjected)
       throws IOException {
     return runStep(
-        "Applying " + fault.getClass().getSimpleName() + " " + faultId,
+        "Applying " + fault.kind() + " " + faultId,
         () ->
             switch (fault) {
               case ProcessFault processFault ->
-                  processFaults.applyFault(faultId, processFault, onInjected);
+                  processFaults.applyFault(
+                      faultId, processFault, getType(fault, NodeFaultType.class), onInjected);
               case NetworkFault networkFault ->
                   new Effect(
-                      network.applyFault(faultId, networkFault, leaseMillis, onInjected), null);
+                      getType(fault, LinkFaultType.class)
+                          .applyFault(
+                              network.selectLinks(faultId, networkFault, leaseMillis, onInjected),
+                              fault.parameters()),
+                      null);
             },
         Effect::evidence);
   }
@@ -45,7 +53,9 @@ record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
   public Optional<String> findLostEffect(long faultId, Fault fault) {
     Optional<String> cause =
         switch (fault) {
-          case ProcessFault processFault -> processFaults.findLostEffect(faultId, processFault);
+          case ProcessFault processFault ->
+              findType(fault, NodeFaultType.class)
+                  .flatMap(type -> processFaults.findLostEffect(faultId, processFault, type));
           case NetworkFault _ -> network.findLostEffect(faultId);
         };
     cause.ifPresent(text -> LOGGER.info("Fault {} has no effect any more: {}", faultId, text));
@@ -55,10 +65,12 @@ record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
   @Override
   public String undoFault(long faultId, Fault fault) throws IOException {
     return runStep(
-        "Undoing " + fault.getClass().getSimpleName() + " " + faultId,
+        "Undoing " + fault.kind() + " " + faultId,
         () ->
             switch (fault) {
-              case ProcessFault processFault -> processFaults.undoFault(faultId, processFault);
+              case ProcessFault processFault ->
+                  processFaults.undoFault(
+                      faultId, processFault, getType(fault, NodeFaultType.class));
               case NetworkFault _ -> network.undoFault(faultId);
             },
         Function.identity());
@@ -67,9 +79,20 @@ record MachineActuator(ProcessFaults processFaults, NetworkFaults network)
   @Override
   public String formatUndoCommand(long faultId, Fault fault) {
     return switch (fault) {
-      case ProcessFault processFault -> processFaults.formatUndoCommand(processFault);
+      case ProcessFault processFault ->
+          processFaults.formatUndoCommand(
+              faultId, processFault, findType(fault, NodeFaultType.class));
       case NetworkFault _ -> network.formatUndoCommand(faultId);
     };
+  }
+
+  private <T extends FaultType> Optional<T> findType(Fault fault, Class<T> typeClass) {
+    return runHost.findFaultType(fault.kind()).filter(typeClass::isInstance).map(typeClass::cast);
+  }
+
+  private <T extends FaultType> T getType(Fault fault, Class<T> typeClass) throws IOException {
+    return findType(fault, typeClass)
+        .orElseThrow(() -> new IOException("this agent lacks the fault kind " + fault.kind()));
   }
 
   /** Reports every failure, a plugin's unchecked exception included, as an IOException. */

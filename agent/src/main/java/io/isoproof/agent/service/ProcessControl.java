@@ -1,6 +1,5 @@
 package io.isoproof.agent.service;
 
-import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.protocol.AgentRequest.StartProcess;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
@@ -159,8 +158,18 @@ public interface ProcessControl {
   /** Removes the offset of {@code faultId}, if it exists, and returns the evidence. */
   String removeClockOffset(long faultId) throws IOException;
 
-  /** Returns the shell command with which an operator can undo {@code fault} on this process. */
-  String formatUndoCommand(ProcessFault fault);
+  /** Returns the shell command with which an operator can remove every clock offset. */
+  default String formatClockResetCommand() {
+    return formatHealCommand();
+  }
+
+  /** Returns the shell command with which an operator can undo {@link #suspendProcess}. */
+  default String formatResumeCommand() {
+    return formatHealCommand();
+  }
+
+  /** Returns the shell command with which an operator can heal every fault of the machine. */
+  String formatHealCommand();
 
   /**
    * Returns the code of the exited process, unless its parent has died or is no part of the run.

@@ -1,35 +1,29 @@
 package io.isoproof.agent.service;
 
-import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.protocol.ProcessStatus.State;
+import io.isoproof.api.FaultEffect;
 import java.util.Optional;
 
 /** Checks that a fault still has its effect on a process. It never waits for a transition. */
 final class ProcessFaultWatch {
   private ProcessFaultWatch() {}
 
-  /** Returns what has ended the effect on {@code process}, to which the fault was applied. */
-  static Optional<String> findLostEffect(
-      long faultId, ProcessFault fault, SupervisedProcess process) {
-    return switch (fault) {
-      case Fault.ClockOffset _ -> process.getControl().findLostClockOffset();
-      case Fault.Pause _ -> findRelease(faultId, process, /* endsAtExit= */ true);
-      case Fault.Crash _, Fault.Restart _ -> findRelease(faultId, process, /* endsAtExit= */ false);
-    };
-  }
-
   /**
-   * Checks the process's state, which an overlapping fault may have changed from paused to down.
+   * Returns what has released {@code process}, which a fault with {@code effect} has stopped or
+   * suspended. It checks the process's state, which an overlapping fault may have changed from
+   * paused to down.
    */
-  private static Optional<String> findRelease(
-      long faultId, SupervisedProcess process, boolean endsAtExit) {
+  static Optional<String> findRelease(long faultId, FaultEffect effect, SupervisedProcess process) {
+    if (!effect.haltsTargets()) {
+      return Optional.empty();
+    }
+
     ProcessRecord record = process.getRecord();
     String name = record.request().name();
     if (!record.faultIds().contains(faultId)) {
       return record.expectsProcess()
           ? Optional.of(name + " was started again")
-          : Optional.of(name + " exited").filter(_ -> endsAtExit);
+          : Optional.of(name + " exited").filter(_ -> effect == FaultEffect.SUSPENDS_NODE);
     }
     Optional<String> cause =
         record.state() == State.PAUSED

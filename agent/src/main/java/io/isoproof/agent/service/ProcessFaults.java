@@ -2,11 +2,13 @@ package io.isoproof.agent.service;
 
 import static java.util.stream.Collectors.joining;
 
-import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.ProcessFault;
 import io.isoproof.agent.fault.FaultActuator;
 import io.isoproof.agent.fault.FaultActuator.Effect;
 import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.agent.service.ProcessFaultContext.Transition;
+import io.isoproof.api.FaultContext;
+import io.isoproof.api.NodeFaultType;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
 /** Applies and undoes process faults, on all local targets concurrently. Thread-safe. */
 final class ProcessFaults {
   private interface Action {
-    String run(SupervisedProcess process) throws IOException;
+    String run(SupervisedProcess process) throws Exception;
   }
 
   private record Outcome(boolean succeeded, String detail) {}
@@ -71,19 +73,19 @@ final class ProcessFaults {
    *
    * @param onInjected is run for each target that was told to exit, before the wait for its exit
    */
-  Effect applyFault(long faultId, ProcessFault fault, Runnable onInjected) throws IOException {
+  Effect applyFault(long faultId, ProcessFault fault, NodeFaultType type, Runnable onInjected)
+      throws IOException {
     Queue<SupervisedProcess> affected = new ConcurrentLinkedQueue<>();
     affectedByFaultId.put(faultId, affected);
     List<Outcome> outcomes =
         runOnTargets(
             fault,
             process -> {
-              String evidence = applyToProcess(faultId, fault, process, onInjected);
+              String evidence = applyToProcess(faultId, fault, type, process, onInjected);
               affected.add(process);
               return evidence;
             });
-    if (fault instanceof Fault.Crash
-        && fault.processNames().contains(ProcessStatus.AGENT_PROCESS_NAME)) {
+    if (fault.processNames().contains(ProcessStatus.AGENT_PROCESS_NAME)) {
       runHost.killAgent(); // The agent's own supervisor restarts it.
     }
     if (outcomes.stream().noneMatch(Outcome::succeeded)) {
@@ -101,20 +103,22 @@ final class ProcessFaults {
   }
 
   private String applyToProcess(
-      long faultId, ProcessFault fault, SupervisedProcess process, Runnable onInjected)
-      throws IOException {
-    return switch (fault) {
-      case Fault.Crash _ ->
-          applyUnlessEnded(faultId, process, _ -> process.applyCrash(faultId, onInjected));
-      case Fault.Restart _ ->
-          applyUnlessEnded(faultId, process, _ -> process.applyCleanStop(faultId, onInjected));
-      case Fault.Pause _ -> applyUnlessEnded(faultId, process, _ -> process.applyPause(faultId));
-      case Fault.ClockOffset offset ->
-          process.getControl().applyClockOffset(faultId, offset.offsetMillis());
-    };
+      long faultId,
+      ProcessFault fault,
+      NodeFaultType type,
+      SupervisedProcess process,
+      Runnable onInjected)
+      throws Exception {
+    return type.applyFault(
+        new ProcessFaultContext(
+            faultId,
+            fault,
+            process,
+            transition -> runUnlessEnded(faultId, process, transition),
+            onInjected));
   }
 
-  private String applyUnlessEnded(long faultId, SupervisedProcess process, Action action)
+  private String runUnlessEnded(long faultId, SupervisedProcess process, Transition transition)
       throws IOException {
     long startMillis = host.getClockMillis();
     synchronized (process) { // Each transition holds this lock.
@@ -122,32 +126,49 @@ final class ProcessFaults {
           && endedFaultIds.contains(faultId)) {
         throw new IOException("it was stopping or starting until the fault had ended");
       }
-      return action.run(process);
+      return transition.runTransition();
     }
   }
 
+  /** Returns the context of the steps after the application. They leave a stopped process alone. */
+  private static FaultContext createUndoContext(
+      long faultId, ProcessFault fault, SupervisedProcess process) {
+    return new ProcessFaultContext(faultId, fault, process, process::runUnlessStopped, () -> {});
+  }
+
   /** See {@link FaultActuator#findLostEffect}. */
-  Optional<String> findLostEffect(long faultId, ProcessFault fault) {
+  Optional<String> findLostEffect(long faultId, ProcessFault fault, NodeFaultType type) {
     return Stream.ofNullable(affectedByFaultId.get(faultId))
         .flatMap(Queue::stream)
-        .flatMap(process -> ProcessFaultWatch.findLostEffect(faultId, fault, process).stream())
+        .flatMap(
+            process ->
+                ProcessFaultWatch.findRelease(faultId, type.getEffect(), process)
+                    .or(() -> type.findLostEffect(createUndoContext(faultId, fault, process)))
+                    .stream())
         .findFirst();
   }
 
   /** Returns the evidence for each target, and fails if any target may still be affected. */
-  String undoFault(long faultId, ProcessFault fault) throws IOException {
+  String undoFault(long faultId, ProcessFault fault, NodeFaultType type) throws IOException {
     affectedByFaultId.remove(faultId);
     List<Outcome> outcomes =
-        runOnTargets(
-            fault,
-            process ->
-                fault instanceof Fault.ClockOffset
-                    ? process.getControl().removeClockOffset(faultId)
-                    : process.healFault(faultId, restartsEnabled));
+        runOnTargets(fault, process -> undoOnProcess(faultId, fault, type, process));
     if (!outcomes.stream().allMatch(Outcome::succeeded)) {
       throw new IOException(summarizeOutcomes(outcomes));
     }
     return summarizeOutcomes(outcomes);
+  }
+
+  private String undoOnProcess(
+      long faultId, ProcessFault fault, NodeFaultType type, SupervisedProcess process)
+      throws Exception {
+    String evidence = type.undoFault(createUndoContext(faultId, fault, process));
+    // The heal of a fault that does not hold the process must not wait for its stop or its start.
+    if (!type.getEffect().haltsTargets() && !process.getRecord().listFaultIds().contains(faultId)) {
+      return evidence.isEmpty() ? "nothing remains" : evidence;
+    }
+    return (evidence.isEmpty() ? "" : evidence + ", ")
+        + process.healFault(faultId, restartsEnabled);
   }
 
   /**
@@ -167,9 +188,15 @@ final class ProcessFaults {
             });
   }
 
-  String formatUndoCommand(ProcessFault fault) {
+  String formatUndoCommand(long faultId, ProcessFault fault, Optional<NodeFaultType> type) {
     return findTargets(fault).stream()
-        .map(process -> process.getControl().formatUndoCommand(fault))
+        .map(
+            process ->
+                type.flatMap(
+                        found ->
+                            found.formatUndoCommand(createUndoContext(faultId, fault, process)))
+                    .orElseGet(process.getControl()::formatHealCommand))
+        .distinct()
         .collect(joining("; "));
   }
 
@@ -189,6 +216,8 @@ final class ProcessFaults {
       return new Outcome(true, getName(process) + ": " + action.run(process));
     } catch (IOException e) {
       return new Outcome(false, getName(process) + ": " + e.getMessage());
+    } catch (Exception e) {
+      return new Outcome(false, getName(process) + ": " + e);
     }
   }
 

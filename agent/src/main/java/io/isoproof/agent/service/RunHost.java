@@ -8,9 +8,11 @@ import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.api.FaultType;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -28,6 +30,8 @@ public interface RunHost {
   UndoLog getUndoLog();
 
   NetworkFaults getNetworkFaults();
+
+  Optional<FaultType> findFaultType(String kind);
 
   /** Returns the last record that {@link ProcessControl#writeRecord} stored for each process. */
   List<ProcessRecord> readProcessRecords() throws IOException;

@@ -396,6 +396,11 @@ final class SupervisedProcess {
       updateRecord(process.withState(State.STOPPED));
       return;
     }
+    if (!process.exitFaultIds().isEmpty()) {
+      recordExit(
+          process.withFault(process.exitFaultIds().getFirst(), State.DOWN), Kind.HELD, exitCode);
+      return;
+    }
     hasUndeclaredDaemon =
         process.describesNode() && !hasBeenReady(process) && hasSucceeded && survivorCount > 0;
     recordExit(process.withState(State.EXITED), classifyExit(process), exitCode);
@@ -420,7 +425,18 @@ final class SupervisedProcess {
                         Texts.takeSuffix(output, ProcessEvent.QUOTED_OUTPUT_LENGTH)));
     // A restarted agent may not have the secrets that are in the output.
     LOGGER.warn("{} {}", process.request().name(), summary);
-    updateRecord(addEvent(process, kind, description, code, output, null));
+    boolean isAllowed = process.state() == State.DOWN && !process.exitFaultIds().isEmpty();
+    updateRecord(
+        isAllowed
+            ? addEvent(
+                process,
+                Kind.HELD,
+                "is held by fault %d, during which it %s"
+                    .formatted(process.exitFaultIds().getFirst(), description),
+                code,
+                output,
+                null)
+            : addEvent(process, kind, description, code, output, null));
     return description;
   }
 
@@ -457,6 +473,32 @@ final class SupervisedProcess {
     return "suspended " + formatProcessCount(control.suspendProcess());
   }
 
+  /** Makes each exit until the heal of {@code faultId} an effect of that fault. */
+  synchronized String allowExits(long faultId) throws IOException {
+    ProcessRecord updated = requireFaultTarget().withExitsAllowed(faultId);
+    control.writeRecord(updated);
+    publishRecord(updated);
+    return "may exit";
+  }
+
+  /** Runs {@code transition}, unless the process has ended without a fault that holds it. */
+  synchronized String runUnlessStopped(ProcessFaultContext.Transition transition)
+      throws IOException {
+    detectExit();
+    return getRecord().expectsProcess() || getRecord().state() == State.DOWN
+        ? transition.runTransition()
+        : "in state " + getRecord().state();
+  }
+
+  private ProcessRecord requireFaultTarget() throws IOException {
+    detectExit();
+    ProcessRecord process = getRecord();
+    if (!process.expectsProcess() && process.state() != State.DOWN) {
+      throw new IOException("it is in state " + process.state());
+    }
+    return process;
+  }
+
   private static String formatProcessCount(int count) {
     return count + (count == 1 ? " process" : " processes");
   }
@@ -472,11 +514,7 @@ final class SupervisedProcess {
   /** Adds a fault to the record, and returns false if other faults already have its effect. */
   private boolean enterFaultState(State state, long faultId, boolean stopsCleanly)
       throws IOException {
-    detectExit();
-    ProcessRecord process = getRecord();
-    if (!process.expectsProcess() && process.state() != State.DOWN) {
-      throw new IOException("it is in state " + process.state());
-    }
+    ProcessRecord process = requireFaultTarget();
     if (process.state() == State.RUNNING) {
       control.confirmServer();
     }
@@ -492,7 +530,7 @@ final class SupervisedProcess {
 
   /** Heals the faults in the record that have ended, as no request will do that. */
   synchronized void releaseEndedFaults(LongPredicate isFaultOpen, boolean restart) {
-    for (long faultId : getRecord().faultIds()) {
+    for (long faultId : getRecord().listFaultIds()) {
       try {
         if (!isFaultOpen.test(faultId)) {
           healFault(faultId, restart);
@@ -512,6 +550,10 @@ final class SupervisedProcess {
     completeInterruptedStart();
     if (getRecord().faultIds().contains(faultId)) {
       completeInterruptedStop(control.getStopTimeout());
+    }
+    if (getRecord().exitFaultIds().contains(faultId)) {
+      detectExit();
+      updateRecord(getRecord().withoutExitsAllowed(faultId));
     }
     ProcessRecord process = getRecord();
     if (!process.faultIds().contains(faultId)) {

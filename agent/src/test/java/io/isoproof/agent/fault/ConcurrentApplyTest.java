@@ -2,6 +2,7 @@ package io.isoproof.agent.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Polling;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -28,7 +29,7 @@ class ConcurrentApplyTest {
   }
 
   private FaultStatus requestFault() throws IOException {
-    return machine.applyFault(1, 7, new Fault.Pause(List.of("n1")), 1_000);
+    return machine.applyFault(1, 7, new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n1")), 1_000);
   }
 
   /** Fails once the duplicate request waits for the fault's lock. */

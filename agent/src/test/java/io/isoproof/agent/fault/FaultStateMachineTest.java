@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.FaultStatus.State;
+import io.isoproof.agent.kind.FaultTypes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FaultStateMachineTest {
-  private static final Fault FAULT = new Fault.Pause(List.of("n1"));
+  private static final Fault FAULT = new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n1"));
   private static final long LEASE_MILLIS = 1_000;
 
   private final FakeMachine fake = new FakeMachine();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
@@ -57,11 +58,11 @@ class AgentServiceTest {
   private static final Map<String, Fault> FAULTS =
       Map.of(
           "crash",
-          new Fault.Crash(List.of("n1")),
+          new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")),
           "restart",
-          new Fault.Restart(List.of("n1")),
+          new Fault.ProcessFault(FaultTypes.RESTART, List.of("n1")),
           "pause",
-          new Fault.Pause(List.of("n1")));
+          new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n1")));
 
   private final InMemoryHost host = new InMemoryHost();
   private AgentService service;
@@ -201,7 +202,9 @@ class AgentServiceTest {
             service.handleRequest(
                 link,
                 new AgentRequest.ApplyFault(
-                    1, new Fault.Pause(List.of("n1", "n2", "n3")), Duration.ofMinutes(1)));
+                    1,
+                    new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n1", "n2", "n3")),
+                    Duration.ofMinutes(1)));
 
     assertThat(status.state()).isEqualTo(FaultStatus.State.APPLIED);
     assertThat(status.missedTargets())

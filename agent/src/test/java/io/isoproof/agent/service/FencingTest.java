@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentRequest.EndRun;
 import io.isoproof.agent.protocol.CoordinatorRequest;
@@ -234,7 +235,9 @@ class FencingTest {
             service.handleRequest(
                 standby,
                 new AgentRequest.ApplyFault(
-                    1, new Fault.Pause(List.of("n1")), Duration.ofMinutes(1))));
+                    1,
+                    new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n1")),
+                    Duration.ofMinutes(1))));
 
     openRun("first", 2, false);
 
@@ -251,7 +254,8 @@ class FencingTest {
 
     service.handleRequest(
         link,
-        new AgentRequest.ApplyFault(1, new Fault.Crash(List.of("n1")), Duration.ofMinutes(1)));
+        new AgentRequest.ApplyFault(
+            1, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")), Duration.ofMinutes(1)));
     assertThat(node.alive).isFalse();
   }
 
@@ -301,7 +305,10 @@ class FencingTest {
   void stuckFaultOfAnEarlierRunKeepsTheNextRunOut() throws IOException {
     service.handleRequest(
         link,
-        new AgentRequest.ApplyFault(7, new Fault.Partition(List.of()), Duration.ofMinutes(1)));
+        new AgentRequest.ApplyFault(
+            7,
+            new Fault.LinkFault("partition", Map.of(), List.of(), Map.of()),
+            Duration.ofMinutes(1)));
     host.runs.get("first").undoFails = true;
     service.handleRequest(link, FINISH);
 

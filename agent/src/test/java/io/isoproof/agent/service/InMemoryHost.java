@@ -4,6 +4,7 @@ import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
@@ -13,6 +14,8 @@ import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.agent.protocol.RunFile;
+import io.isoproof.api.FaultType;
+import io.isoproof.api.LinkFaultType.LinkControl;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
@@ -152,6 +156,11 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
+    public Optional<FaultType> findFaultType(String kind) {
+      return FaultTypes.findBuiltInType(kind);
+    }
+
+    @Override
     public NetworkFaults getNetworkFaults() {
       return this;
     }
@@ -225,9 +234,19 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
-    public String applyFault(
+    public LinkControl selectLinks(
         long faultId, Fault.NetworkFault fault, long leaseMillis, Runnable onInjected) {
-      return "applied";
+      return new LinkControl() {
+        @Override
+        public String cutLinks() {
+          return "applied";
+        }
+
+        @Override
+        public String dropPackets(double probability) {
+          throw new UnsupportedOperationException();
+        }
+      };
     }
 
     @Override
@@ -356,7 +375,7 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
-    public String formatUndoCommand(Fault.ProcessFault fault) {
+    public String formatHealCommand() {
       return "true";
     }
 

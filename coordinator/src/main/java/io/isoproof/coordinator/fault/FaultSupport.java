@@ -1,13 +1,11 @@
 package io.isoproof.coordinator.fault;
 
 import io.isoproof.agent.protocol.AgentDescription;
-import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -43,7 +41,7 @@ public record FaultSupport(
               "faults: " + problem.get() + ". Remove them, or see 'isoproof doctor' there.");
         }
         messageSink.accept("warning: " + problem.get() + ". The default plan leaves them out");
-        options = options.filterFaults(other -> other.kind() != fault.kind());
+        options = options.filterFaults(other -> !other.kind().equals(fault.kind()));
       }
     }
     TestConfiguration restricted = configuration.withFaults(options);
@@ -58,7 +56,7 @@ public record FaultSupport(
       boolean isInvolved =
           (fault.role() == TargetRole.DATABASE && nodeAgents.contains(agent.name()))
               || (fault.cutsWorkers() && agent.roles().contains(Role.WORKER));
-      Optional<String> reason = findCapability(fault.kind()).map(agent.missingCapabilities()::get);
+      Optional<String> reason = Optional.ofNullable(agent.missingRequirements().get(fault.kind()));
       if (isInvolved && reason.isPresent()) {
         return Optional.of(
             "agent %s cannot apply %s faults: %s"
@@ -68,21 +66,12 @@ public record FaultSupport(
     return Optional.empty();
   }
 
-  private static Optional<Capability> findCapability(FaultKind kind) {
-    return switch (kind) {
-      case CRASH, RESTART, PAUSE -> Optional.empty();
-      case PARTITION -> Optional.of(Capability.PARTITION);
-      case PACKET_LOSS -> Optional.of(Capability.PACKET_LOSS);
-      case CLOCK_OFFSET -> Optional.of(Capability.CLOCK_OFFSET);
-    };
-  }
-
   private void checkDuration(TestConfiguration configuration) {
-    Set<FaultKind> plannedKinds =
+    Set<String> plannedKinds =
         configuration.generateSchedule().stream()
             .map(fault -> fault.specification().kind())
             .collect(Collectors.toSet());
-    List<FaultKind> unplannedKinds =
+    List<String> unplannedKinds =
         configuration.faults().randomFaults().stream()
             .map(FaultSpecification::kind)
             .filter(kind -> !plannedKinds.contains(kind))

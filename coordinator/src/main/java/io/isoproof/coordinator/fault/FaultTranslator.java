@@ -4,10 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Link;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
-import io.isoproof.run.schedule.PartitionShape;
-import io.isoproof.run.schedule.TargetRole;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,21 +27,18 @@ public record FaultTranslator(
 
   /** Returns each agent's part, by agent name. Not for the roles agent and coordinator. */
   public SortedMap<String, Fault> translateFault(FaultSpecification fault) {
-    return switch (fault.kind()) {
-      case CRASH -> createParts(groupTargets(fault), Fault.Crash::new);
-      case RESTART -> createParts(groupTargets(fault), Fault.Restart::new);
-      case PAUSE -> createParts(groupTargets(fault), Fault.Pause::new);
-      case CLOCK_OFFSET ->
-          createParts(
-              groupTargets(fault), names -> new Fault.ClockOffset(names, fault.offsetMillis()));
-      case PARTITION ->
-          fault.role() == TargetRole.WORKER
-              ? createParts(groupTargets(fault), Fault.RecorderPartition::new)
-              : createParts(groupLinks(fault), Fault.Partition::new);
-      case PACKET_LOSS ->
-          createParts(
-              groupLinks(fault), links -> new Fault.PacketLoss(links, fault.lossPercent() / 100.0));
-    };
+    String kind = fault.kind();
+    Map<String, String> parameters = fault.parameters();
+    if (fault.affectsNodeLinks()) {
+      return createParts(
+          groupLinks(fault), links -> new Fault.LinkFault(kind, parameters, links, Map.of()));
+    }
+    return createParts(
+        groupTargets(fault),
+        names ->
+            fault.impairsLinks()
+                ? new Fault.RecorderPartition(kind, parameters, names)
+                : new Fault.ProcessFault(kind, parameters, names));
   }
 
   private static <T> SortedMap<String, Fault> createParts(
@@ -65,7 +59,7 @@ public record FaultTranslator(
     Map<String, List<Link>> linksByAgent = new HashMap<>();
     Function<String, List<Link>> linksOfProcess =
         name -> linksByAgent.computeIfAbsent(agentByProcess.get(name), _ -> new ArrayList<>());
-    if (fault.shape() == PartitionShape.CLIENTS) {
+    if (fault.affectsClientLinks()) {
       addClientLinks(fault, linksByAgent);
     } else {
       addNodeLinks(fault, linksOfProcess);
@@ -123,7 +117,9 @@ public record FaultTranslator(
   /** Equal indexes mean the same target, or two nodes that are both not targets. */
   private static boolean affectsLink(FaultSpecification fault, int senderIndex, int receiverIndex) {
     return senderIndex != receiverIndex
-        && (fault.kind() == FaultKind.PACKET_LOSS
-            || fault.shape().cutsLink(senderIndex, receiverIndex, fault.targets().size()));
+        && fault
+            .findShape()
+            .map(shape -> shape.cutsLink(senderIndex, receiverIndex, fault.targets().size()))
+            .orElse(true);
   }
 }

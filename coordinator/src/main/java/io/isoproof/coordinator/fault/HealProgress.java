@@ -7,7 +7,6 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.coordinator.fault.FaultEffects.Reply;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultRecord.StuckPart;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -105,7 +104,10 @@ final class HealProgress {
   void checkAgents(long healingMillis) {
     boolean startsNodes =
         !agentByNode.isEmpty()
-            && (fault.kind() == FaultKind.CRASH || fault.kind() == FaultKind.RESTART);
+            && switch (fault.effect()) {
+              case STOPS_NODE, IMPAIRS_NODE -> true; // An impaired node may have exited.
+              case SUSPENDS_NODE, IMPAIRS_LINKS -> false;
+            };
     unhealedAgents.forEach(
         (agent, reply) -> {
           boolean failed = reply.state() == FaultStatus.State.STUCK;
@@ -272,7 +274,7 @@ final class HealProgress {
 
   /** Rules that remain on a running machine affect both its nodes and the targets. */
   private List<String> listStuckNodes(String agent, boolean lost) {
-    if (!fault.kind().dropsPackets()) {
+    if (!fault.impairsLinks()) {
       return listTargetNodes(agent::equals);
     }
     return agentByNode.keySet().stream()

@@ -290,7 +290,7 @@ final class OpenFault {
   /** Returns the nodes that this fault may be keeping from running, or is about to stop. */
   List<String> listHeldNodes() {
     FaultSpecification fault = record.specification();
-    if (fault.role() != TargetRole.DATABASE || !fault.kind().suspendsProcess()) {
+    if (fault.role() != TargetRole.DATABASE || !fault.effect().haltsTargets()) {
       return List.of();
     }
     return !applyRequested && effects.getClockMillis() < healStartMillis
@@ -326,7 +326,7 @@ final class OpenFault {
     healingMillis += Math.min(intervalMillis, nowMillis - healStartMillis);
     if (!applyingAgents.isEmpty()
         && healingMillis < effects.getStopTimeout(record.specification()).toMillis()) {
-      // An agent undoes a restart only after the node has stopped.
+      // An agent undoes a clean stop only after the node has stopped.
       applyingAgents.stream()
           .filter(effects::isAgentResponsive)
           .forEach(agent -> progress.restartTimeout(agent, healingMillis));

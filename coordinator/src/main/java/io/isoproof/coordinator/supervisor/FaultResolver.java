@@ -1,8 +1,8 @@
 package io.isoproof.coordinator.supervisor;
 
 import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentDescription;
-import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.fault.FaultLog;
@@ -12,9 +12,7 @@ import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
-import io.isoproof.run.schedule.PartitionShape;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
 import java.util.HashMap;
@@ -80,7 +78,7 @@ record FaultResolver(
             ? isReachable
             : locateProcesses(fault, isReachable)::containsKey;
     List<String> concerned =
-        fault.affectsNodeLinks() && fault.shape() != PartitionShape.CLIENTS
+        fault.affectsNodeLinks() && !fault.affectsClientLinks()
             ? listCandidates(fault.role(), fault)
             : fault.targets();
     List<String> omitted = concerned.stream().filter(isIncluded.negate()).toList();
@@ -121,7 +119,7 @@ record FaultResolver(
    */
   private boolean selectsWholeCluster(FaultSpecification fault, List<String> primaries) {
     return primaries.size() > 1
-        && !(fault.kind() == FaultKind.PARTITION && fault.shape().dividesTargets())
+        && !fault.dividesTargets()
         && Set.copyOf(primaries).containsAll(listCandidates(fault.role(), fault));
   }
 
@@ -177,7 +175,10 @@ record FaultResolver(
           .filter(isReachable.or(_ -> fault.role() == TargetRole.COORDINATOR))
           .collect(
               Collectors.toMap(
-                  name -> name, _ -> new Fault.Crash(List.of(ProcessStatus.AGENT_PROCESS_NAME))));
+                  name -> name,
+                  _ ->
+                      new Fault.ProcessFault(
+                          FaultTypes.CRASH, List.of(ProcessStatus.AGENT_PROCESS_NAME))));
     }
     return translateFault(fault, isReachable);
   }
@@ -213,14 +214,14 @@ record FaultResolver(
 
   /** Includes the agents to which a worker process can move during {@code fault}. */
   private Set<String> listClientAgents(FaultSpecification fault, Predicate<String> agentFilter) {
-    if (fault.shape() != PartitionShape.CLIENTS) {
+    if (!fault.affectsClientLinks()) {
       return Set.of();
     }
     Set<String> agents = new TreeSet<>(locateWorkers(fault, agentFilter).values());
     context.fleet().listReadyAgents().stream()
         .map(AgentSession::getDescription)
         .filter(agent -> agent.roles().contains(Role.WORKER))
-        .filter(agent -> !agent.missingCapabilities().containsKey(Capability.PARTITION))
+        .filter(agent -> !agent.missingRequirements().containsKey(fault.kind()))
         .map(AgentDescription::name)
         .filter(context.fleet()::isAgentResponsive)
         .forEach(agents::add);
@@ -242,7 +243,7 @@ record FaultResolver(
   private Map<String, String> locateProcesses(
       FaultSpecification fault, Predicate<String> agentFilter) {
     Map<String, String> agentByProcess = new HashMap<>();
-    if (fault.role() != TargetRole.DATABASE || fault.shape() == PartitionShape.CLIENTS) {
+    if (fault.role() != TargetRole.DATABASE || fault.affectsClientLinks()) {
       agentByProcess.putAll(movableProcessAgents.get());
     }
     listLocations(fault).forEach(location -> agentByProcess.put(location.name(), location.agent()));
@@ -280,7 +281,7 @@ record FaultResolver(
           .forEach(recorder -> names.add(recorder.name()));
       faultLog.listOpenFaults().stream()
           .map(FaultRecord::specification)
-          .filter(open -> open.role() == fault.role() && open.kind().suspendsProcess())
+          .filter(open -> open.role() == fault.role() && open.effect().haltsTargets())
           .forEach(open -> names.addAll(open.targets()));
     }
     names.retainAll(listCandidates(fault.role(), fault));

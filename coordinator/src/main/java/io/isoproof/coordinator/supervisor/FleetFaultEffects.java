@@ -6,6 +6,7 @@ import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.api.FaultEffect;
 import io.isoproof.coordinator.fault.FaultEffects;
 import io.isoproof.coordinator.fault.FaultLog;
 import io.isoproof.coordinator.fleet.EventLoop;
@@ -16,7 +17,6 @@ import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
@@ -211,7 +211,7 @@ final class FleetFaultEffects implements FaultEffects {
 
   @Override
   public Duration getStopTimeout(FaultSpecification fault) {
-    return fault.role() == TargetRole.DATABASE && fault.kind() == FaultKind.RESTART
+    return fault.role() == TargetRole.DATABASE && fault.effect() == FaultEffect.STOPS_NODE
         ? fault.targets().stream()
             .map(context.database()::getStopTimeout)
             .max(Comparator.naturalOrder())

@@ -1,10 +1,9 @@
 package io.isoproof.coordinator.supervisor;
 
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -13,14 +12,14 @@ import java.util.Set;
  * by the event loop.
  */
 final class SkippedKinds {
-  private final Set<FaultKind> startedKinds = EnumSet.noneOf(FaultKind.class);
+  private final Set<String> startedKinds = new HashSet<>();
 
   /** The skipped faults of the other kinds, oldest first. */
   private final List<FaultSpecification> skippedFaults = new ArrayList<>();
 
   void recordStart(FaultSpecification fault) {
     if (fault.role() == TargetRole.DATABASE && startedKinds.add(fault.kind())) {
-      skippedFaults.removeIf(skipped -> skipped.kind() == fault.kind());
+      skippedFaults.removeIf(skipped -> skipped.kind().equals(fault.kind()));
     }
   }
 

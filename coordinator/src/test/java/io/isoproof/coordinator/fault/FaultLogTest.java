@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FaultLogTest {
   private static final FaultSpecification PAUSE =
-      new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.ALL);
+      new FaultSpecification(FaultTypes.PAUSE, TargetRole.DATABASE, TargetSelector.ALL);
   private static final long START_MILLIS = 2_000;
   private static final long DURATION_MILLIS = 5_000;
 
@@ -151,7 +151,9 @@ class FaultLogTest {
     assertThat(
             AgentSession.selectTimeout(
                 new AgentRequest.ApplyFault(
-                    1, new Fault.Restart(List.of("n1")), Duration.ofSeconds(1))))
+                    1,
+                    new Fault.ProcessFault(FaultTypes.RESTART, List.of("n1")),
+                    Duration.ofSeconds(1))))
         .isGreaterThan(effects.stopTimeout);
   }
 

@@ -3,14 +3,13 @@ package io.isoproof.coordinator.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentDescription;
-import io.isoproof.agent.protocol.Capability;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.placement.PlacementPlanner;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.FakePlugin;
 import io.isoproof.run.config.TestConfiguration;
-import io.isoproof.run.schedule.FaultKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,7 @@ class FaultSupportTest {
               1L << 35,
               1L << 40,
               null,
-              Map.of(Capability.PARTITION, "no firewall"),
+              Map.of(FaultTypes.PARTITION.getName(), "no firewall"),
               "/runs",
               null,
               0,
@@ -54,7 +53,7 @@ class FaultSupportTest {
   void defaultPlanDropsAnUnsupportedKindWithANotice() {
     assertThat(restrictFaults("{}").generateSchedule())
         .extracting(fault -> fault.specification().kind())
-        .containsOnly(FaultKind.CRASH, FaultKind.RESTART, FaultKind.PAUSE);
+        .containsOnly("crash", "restart", "pause");
     assertThat(messages).singleElement().asString().contains("a1", "partition", "no firewall");
   }
 

@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Link;
-import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.agent.fault.PartitionShape;
+import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.api.FaultType;
 import io.isoproof.run.schedule.FaultSpecification;
-import io.isoproof.run.schedule.PartitionShape;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
 import java.util.List;
@@ -26,17 +27,14 @@ class FaultTranslatorTest {
           Set.of("d"),
           Map.of("n1", "a", "n2", "a", "n3", "b", "n4", "c", "n5", "c", "w1", "d"));
 
-  private static FaultSpecification createFault(
-      FaultKind kind, PartitionShape shape, String targets) {
-    return new FaultSpecification(
-        kind,
-        TargetRole.DATABASE,
-        TargetSelector.NAMED,
-        List.of(targets.split(" ")),
-        shape,
-        30,
-        0,
-        0);
+  private static FaultSpecification createFault(FaultType type, String targets) {
+    return new FaultSpecification(type, TargetRole.DATABASE, TargetSelector.NAMED)
+        .withTargets(TargetSelector.NAMED, List.of(targets.split(" ")));
+  }
+
+  private static FaultSpecification createPartition(PartitionShape shape, String targets) {
+    return createFault(FaultTypes.PARTITION, targets)
+        .withParameters(Map.of("shape", shape.toString()));
   }
 
   @ParameterizedTest
@@ -50,11 +48,8 @@ class FaultTranslatorTest {
   })
   void shapeCutsExactlyItsLinks(PartitionShape shape, String targets, String expectedLinks) {
     assertThat(
-            translator
-                .translateFault(createFault(FaultKind.PARTITION, shape, targets))
-                .values()
-                .stream()
-                .flatMap(part -> ((Fault.Partition) part).links().stream())
+            translator.translateFault(createPartition(shape, targets)).values().stream()
+                .flatMap(part -> ((Fault.LinkFault) part).links().stream())
                 .map(link -> (link.from() + link.to()).replace("n", ""))
                 .distinct())
         .containsExactlyInAnyOrder(expectedLinks.split(" "));
@@ -72,27 +67,26 @@ class FaultTranslatorTest {
 
   @Test
   void agentGetsOnlyTheLinksOfItsOwnNodes() {
-    assertThat(
-            translator.translateFault(
-                createFault(FaultKind.PACKET_LOSS, PartitionShape.ISOLATE, "n1")))
+    assertThat(translator.translateFault(createFault(FaultTypes.PACKET_LOSS, "n1")))
         .containsOnlyKeys("a", "b", "c")
         .containsEntry(
-            "b", new Fault.PacketLoss(List.of(new Link("n1", "n3"), new Link("n3", "n1")), 0.3));
+            "b",
+            new Fault.LinkFault(
+                "packet-loss",
+                Map.of("loss-percent", "20"),
+                List.of(new Link("n1", "n3"), new Link("n3", "n1")),
+                Map.of()));
   }
 
   @Test
   void clientPartitionInvolvesTheWorkersAgents() {
-    assertThat(
-            translator.translateFault(
-                createFault(FaultKind.PARTITION, PartitionShape.CLIENTS, "n3")))
+    assertThat(translator.translateFault(createPartition(PartitionShape.CLIENTS, "n3")))
         .containsOnlyKeys("b", "d");
   }
 
   @Test
   void processFaultOmitsTargetsWithoutReachableAgent() {
-    assertThat(
-            translator.translateFault(
-                createFault(FaultKind.CRASH, PartitionShape.ISOLATE, "n1 n2 n9")))
-        .isEqualTo(Map.of("a", new Fault.Crash(List.of("n1", "n2"))));
+    assertThat(translator.translateFault(createFault(FaultTypes.CRASH, "n1 n2 n9")))
+        .isEqualTo(Map.of("a", new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1", "n2"))));
   }
 }

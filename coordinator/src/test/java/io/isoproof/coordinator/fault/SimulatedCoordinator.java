@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 final class SimulatedCoordinator implements NodelessFaultEffects {
   static final Duration HEAL_TIMEOUT = Duration.ofSeconds(5);
   private static final FaultSpecification PAUSE =
-      new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.ALL);
+      new FaultSpecification(FaultTypes.PAUSE, TargetRole.DATABASE, TargetSelector.ALL);
 
   private final SimulatedClock clock;
   private final SimulatedControlStreams controlStreams;
@@ -114,7 +114,12 @@ final class SimulatedCoordinator implements NodelessFaultEffects {
         .isTrue();
     sendCall(
         agent,
-        machine -> machine.applyFault(epoch, fault.id(), new Fault.Pause(List.of()), leaseMillis),
+        machine ->
+            machine.applyFault(
+                epoch,
+                fault.id(),
+                new Fault.ProcessFault(FaultTypes.PAUSE, List.of()),
+                leaseMillis),
         onReply);
   }
 

@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
@@ -10,7 +11,6 @@ import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -115,7 +115,7 @@ class ClusterScenarioTest {
   @Test
   void faultsOfOtherClustersDoNotCompensateForOneThatGetsNone() {
     FaultSpecification pause =
-        new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)
+        new FaultSpecification(FaultTypes.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)
             .withTargets(TargetSelector.NAMED, List.of("n1"));
     startRun(
         DatabaseDefect.NONE,

@@ -213,7 +213,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
           truth.log.getFaults().stream()
               .map(FaultRecord::specification)
               .anyMatch(
-                  fault -> fault.kind().suspendsProcess() && fault.targets().contains(node.name()));
+                  fault -> fault.effect().haltsTargets() && fault.targets().contains(node.name()));
       case EXITED -> (node.isDefective() && node.database().hasNodeExited) || isAgentHit;
       case STOPPED ->
           isAgentHit

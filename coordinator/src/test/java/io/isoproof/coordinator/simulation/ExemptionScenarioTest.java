@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.run.log.ClusterSwept.NodeResult;
 import io.isoproof.run.log.ClusterSwept.Status;
@@ -11,7 +12,6 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.outcome.RunOutcome.Kind;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -39,7 +39,7 @@ class ExemptionScenarioTest {
         new ScheduledFault(
             25_000,
             3_000,
-            new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)
+            new FaultSpecification(FaultTypes.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)
                 .withTargets(TargetSelector.NAMED, List.of("n3")));
     ScheduleOptions schedule =
         new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(pause));

@@ -3,7 +3,6 @@ package io.isoproof.coordinator.simulation;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.RunPhase;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
@@ -18,7 +17,7 @@ record ExpectedCoverage(RunTruth truth) {
   static final long TOLERANCE_MILLIS = 2_000;
 
   /** A planned fault of the database, and whether it took effect while workers ran. */
-  record PlannedFault(int clusterIndex, FaultKind kind, Certainty effective) {}
+  record PlannedFault(int clusterIndex, String kind, Certainty effective) {}
 
   Certainty hasShortfall() {
     Certainty shortfall =
@@ -109,7 +108,7 @@ record ExpectedCoverage(RunTruth truth) {
     if (faults.isEmpty()) {
       return Certainty.of(!listExcusedSkips().isEmpty());
     }
-    Map<FaultKind, Certainty> effectByKind =
+    Map<String, Certainty> effectByKind =
         faults.stream()
             .collect(Collectors.toMap(PlannedFault::kind, PlannedFault::effective, Certainty::or));
     Map<Integer, Certainty> effectByCluster =
@@ -149,7 +148,7 @@ record ExpectedCoverage(RunTruth truth) {
   }
 
   /** A skipped kind can take the place of the scheduled one. */
-  private FaultKind findKind(int faultId) {
+  private String findKind(int faultId) {
     return truth.log.getFaults().stream()
         .filter(logged -> logged.id() == faultId)
         .map(FaultRecord::specification)

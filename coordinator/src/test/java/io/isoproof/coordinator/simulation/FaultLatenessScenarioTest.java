@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
@@ -10,7 +11,6 @@ import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
@@ -93,7 +93,7 @@ class FaultLatenessScenarioTest {
         new ScheduleOptions(
             List.of(
                 new FaultSpecification(
-                    FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.MINORITY)),
+                    FaultTypes.CRASH, TargetRole.DATABASE, TargetSelector.MINORITY)),
             ScheduleOptions.DEFAULT.interval(),
             ScheduleOptions.DEFAULT.duration(),
             List.of()));
@@ -117,7 +117,7 @@ class FaultLatenessScenarioTest {
     stallCoordinator(20_000, 2_800);
 
     assertThat(awaitFaults())
-        .filteredOn(fault -> fault.specification().kind() == FaultKind.PARTITION)
+        .filteredOn(fault -> fault.specification().hasType(FaultTypes.PARTITION))
         .allSatisfy(fault -> assertThat(fault.agents()).hasSize(SimulatedDatabase.NODE_COUNT));
     assertThat(run.recorders.getRecords())
         .noneMatch(

@@ -2,6 +2,8 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.api.FaultType;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.FaultRecord;
@@ -12,7 +14,6 @@ import io.isoproof.run.log.LogMatched;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -51,7 +52,7 @@ class FaultScenarioTest {
   }
 
   private static ScheduledFault createFault(
-      int startSecond, int endSecond, FaultKind kind, boolean skippable, String... targets) {
+      int startSecond, int endSecond, FaultType kind, boolean skippable, String... targets) {
     return new ScheduledFault(
         1_000L * startSecond,
         1_000L * (endSecond - startSecond),
@@ -86,9 +87,9 @@ class FaultScenarioTest {
   void faultIsSkippedWhileAnyNodeHasStoppedBeingReady() {
     startRun(
         1,
-        createFault(2, 4, FaultKind.PAUSE, true, "n1"),
-        createFault(10, 12, FaultKind.PAUSE, true, "n1"),
-        createFault(20, 22, FaultKind.PAUSE, true, "n1"));
+        createFault(2, 4, FaultTypes.PAUSE, true, "n1"),
+        createFault(10, 12, FaultTypes.PAUSE, true, "n1"),
+        createFault(20, 22, FaultTypes.PAUSE, true, "n1"));
     scheduleAt(8_000, () -> run.database.getNode(1).broken = true);
     scheduleAt(13_000, () -> run.database.getNode(1).broken = false);
 
@@ -104,10 +105,10 @@ class FaultScenarioTest {
   void onlySkippableFaultsAreSkippedDuringARecoveryAndASuccessorKeepsThat() {
     startRun(
         1,
-        createFault(2, 4, FaultKind.CRASH, true, "n1"),
-        createFault(8, 25, FaultKind.CRASH, true, "n2"),
-        createFault(10, 11, FaultKind.PAUSE, false, "n3"),
-        createFault(50, 52, FaultKind.PAUSE, true, "n2"));
+        createFault(2, 4, FaultTypes.CRASH, true, "n1"),
+        createFault(8, 25, FaultTypes.CRASH, true, "n2"),
+        createFault(10, 11, FaultTypes.PAUSE, false, "n3"),
+        createFault(50, 52, FaultTypes.PAUSE, true, "n2"));
     run.database.recoveryMillis = 30_000;
     crashCoordinator(14_000);
 
@@ -123,10 +124,10 @@ class FaultScenarioTest {
   void skippedKindReplacesTheNextFaultThatWouldRepeatAKind() {
     startRun(
         1,
-        createFault(2, 4, FaultKind.CRASH, true, "n1"),
-        createFault(6, 8, FaultKind.PAUSE, true, "n2"),
-        createFault(20, 22, FaultKind.CRASH, true, "n3"),
-        createFault(40, 42, FaultKind.CRASH, true, "n3"));
+        createFault(2, 4, FaultTypes.CRASH, true, "n1"),
+        createFault(6, 8, FaultTypes.PAUSE, true, "n2"),
+        createFault(20, 22, FaultTypes.CRASH, true, "n3"),
+        createFault(40, 42, FaultTypes.CRASH, true, "n3"));
     run.database.recoveryMillis = 8_000;
 
     RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
@@ -134,7 +135,7 @@ class FaultScenarioTest {
     assertThat(log.getSkippedFaults()).extracting(FaultSkipped::faultId).containsExactly(2);
     assertThat(log.getFaults())
         .extracting(fault -> fault.specification().kind())
-        .containsExactly(FaultKind.CRASH, FaultKind.PAUSE, FaultKind.CRASH);
+        .containsExactly("crash", "pause", "crash");
   }
 
   @Test
@@ -142,7 +143,7 @@ class FaultScenarioTest {
     ScheduledFault[] faults =
         IntStream.range(0, 20)
             .mapToObj(
-                index -> createFault(2 + 10 * index, 4 + 10 * index, FaultKind.CRASH, true, "n1"))
+                index -> createFault(2 + 10 * index, 4 + 10 * index, FaultTypes.CRASH, true, "n1"))
             .toArray(ScheduledFault[]::new);
     startRun(1, 220, faults);
     run.database.recoveryMillis = 200_000;
@@ -159,8 +160,8 @@ class FaultScenarioTest {
   void recoveryOfOneClusterSkipsNoFaultOfAnother() {
     startRun(
         2,
-        createFault(2, 4, FaultKind.CRASH, true, "n1"),
-        createFault(15, 17, FaultKind.PAUSE, true, "n2"));
+        createFault(2, 4, FaultTypes.CRASH, true, "n1"),
+        createFault(15, 17, FaultTypes.PAUSE, true, "n2"));
     run.getDatabase("c1n1").recoveryMillis = 30_000;
 
     assertThat(awaitOutcome(RunOutcome.Kind.VALID).getSkippedFaults())
@@ -172,9 +173,9 @@ class FaultScenarioTest {
   void faultThatAFullDiskPreventsIsNotStuck() {
     startRun(
         1,
-        createFault(2, 4, FaultKind.PAUSE, false, "n1"),
-        createFault(6, 8, FaultKind.PAUSE, false, "n1"),
-        createFault(20, 22, FaultKind.PAUSE, false, "n1"));
+        createFault(2, 4, FaultTypes.PAUSE, false, "n1"),
+        createFault(6, 8, FaultTypes.PAUSE, false, "n1"),
+        createFault(20, 22, FaultTypes.PAUSE, false, "n1"));
     scheduleAt(12_000, () -> run.database.getNode(0).machine.diskFull = true);
 
     RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
@@ -186,7 +187,7 @@ class FaultScenarioTest {
 
   @Test
   void faultIsNotStuckOnATargetThatHasNeverBeenUp() {
-    startRun(1, createFault(2, 4, FaultKind.CRASH, false, "n2", "n3"));
+    startRun(1, createFault(2, 4, FaultTypes.CRASH, false, "n2", "n3"));
     simulator.scheduleAction(2_300, () -> fleet.getMachine("node-3").getAgent().hung = true);
 
     RunLog log = awaitOutcome(RunOutcome.Kind.UNKNOWN);
@@ -197,7 +198,7 @@ class FaultScenarioTest {
 
   @Test
   void nodeMayRecoverForLongerThanTheHealTimeout() {
-    startRun(1, createFault(56, 58, FaultKind.CRASH, false, "n1"));
+    startRun(1, createFault(56, 58, FaultTypes.CRASH, false, "n1"));
     run.database.recoveryMillis = 2 * (int) run.configuration.timeouts().heal().toMillis();
 
     awaitOutcome(RunOutcome.Kind.VALID);
@@ -211,8 +212,8 @@ class FaultScenarioTest {
   void faultIsStuckOnlyOnTheLostMachineAndSkipsNoLaterFault() {
     startRun(
         1,
-        createFault(2, 6, FaultKind.CRASH, true, "n1", "n2"),
-        createFault(40, 42, FaultKind.PAUSE, true, "n1"));
+        createFault(2, 6, FaultTypes.CRASH, true, "n1", "n2"),
+        createFault(40, 42, FaultTypes.PAUSE, true, "n1"));
     failMachine(4_000, "node-2", FailureKind.CRASH, FailureInjector.PERMANENT);
 
     RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
@@ -225,7 +226,7 @@ class FaultScenarioTest {
 
   @Test
   void agentOfAMachineThatReturnsGetsTheHealTimeoutAgain() {
-    startRun(1, createFault(2, 6, FaultKind.CRASH, true, "n2"));
+    startRun(1, createFault(2, 6, FaultTypes.CRASH, true, "n2"));
     failMachine(4_000, "node-2", FailureKind.PARTITION, 54_000);
     failMachine(4_000, "node-2", FailureKind.BROKEN_ROUTE, 68_000);
 
@@ -237,7 +238,7 @@ class FaultScenarioTest {
 
   @Test
   void laterLossDoesNotExcuseANodeThatMissedItsDeadline() {
-    startRun(1, createFault(1, 2, FaultKind.CRASH, false, "n2"));
+    startRun(1, createFault(1, 2, FaultTypes.CRASH, false, "n2"));
     run.database.recoveryMillis = 1_000_000;
     run.scheduleInPhase(
         RunPhase.SWEEPING,
@@ -254,7 +255,7 @@ class FaultScenarioTest {
 
   @Test
   void successorKeepsAnUnreadyNodeStuckBesideALostMachine() {
-    startRun(1, createFault(2, 6, FaultKind.CRASH, false, "n1", "n2"));
+    startRun(1, createFault(2, 6, FaultTypes.CRASH, false, "n1", "n2"));
     run.database.recoveryMillis = 1_000_000;
     failMachine(4_000, "node-2", FailureKind.CRASH, FailureInjector.PERMANENT);
     run.scheduleInPhase(
@@ -272,7 +273,7 @@ class FaultScenarioTest {
 
   @Test
   void successorStartsAFaultWhoseIntentItInherits() {
-    startRun(1, createFault(10, 25, FaultKind.PAUSE, true, "n1"));
+    startRun(1, createFault(10, 25, FaultTypes.PAUSE, true, "n1"));
     crashCoordinator(9_300);
 
     RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
@@ -285,7 +286,7 @@ class FaultScenarioTest {
 
   @Test
   void faultWaitsForAnAgentThatIsBrieflyUnreachable() {
-    startRun(1, createFault(10, 25, FaultKind.PAUSE, true, "n1"));
+    startRun(1, createFault(10, 25, FaultTypes.PAUSE, true, "n1"));
     failMachine(6_500, "node-1", FailureKind.PARTITION, 4_500);
 
     assertThat(awaitOutcome(RunOutcome.Kind.VALID).getFaults())

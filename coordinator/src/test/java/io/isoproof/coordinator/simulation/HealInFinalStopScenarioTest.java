@@ -2,13 +2,13 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome.Kind;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -65,7 +65,7 @@ class HealInFinalStopScenarioTest extends SweepScenario {
 
   private void startCrash(DatabaseDefect defect, boolean durability, HealthSection health) {
     FaultSpecification crash =
-        new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.NAMED)
+        new FaultSpecification(FaultTypes.CRASH, TargetRole.DATABASE, TargetSelector.NAMED)
             .withTargets(TargetSelector.NAMED, List.of("n3"));
     ScheduleOptions faults =
         new ScheduleOptions(

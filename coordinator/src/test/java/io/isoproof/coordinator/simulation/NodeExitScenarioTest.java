@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.ClusterSwept.Status;
@@ -9,9 +10,7 @@ import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.outcome.RunOutcome.Kind;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
-import io.isoproof.run.schedule.PartitionShape;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -246,7 +246,7 @@ class NodeExitScenarioTest extends SweepScenario {
         new ScheduledFault(
             5_000,
             2_000,
-            new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.ONE)
+            new FaultSpecification(FaultTypes.CRASH, TargetRole.DATABASE, TargetSelector.ONE)
                 .withTargets(TargetSelector.NAMED, TARGETS)));
     if (hasClientsPartition) {
       faults.add(
@@ -254,14 +254,9 @@ class NodeExitScenarioTest extends SweepScenario {
               6_000,
               10_000,
               new FaultSpecification(
-                  FaultKind.PARTITION,
-                  TargetRole.DATABASE,
-                  TargetSelector.NAMED,
-                  TARGETS,
-                  PartitionShape.CLIENTS,
-                  0,
-                  0,
-                  0)));
+                      FaultTypes.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED)
+                  .withTargets(TargetSelector.NAMED, TARGETS)
+                  .withParameters(Map.of("shape", "clients"))));
     }
     startRun(
         new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, faults), DatabaseDefect.NONE);

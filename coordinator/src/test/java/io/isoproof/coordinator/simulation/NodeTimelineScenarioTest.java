@@ -2,12 +2,12 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.NodeInterval;
 import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.RunPhase;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -44,7 +44,7 @@ class NodeTimelineScenarioTest extends SweepScenario {
   @Test
   void timeUntilAHealDoesNotShiftEarlierEvents() {
     FaultSpecification pause =
-        new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)
+        new FaultSpecification(FaultTypes.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)
             .withTargets(TargetSelector.NAMED, List.of("n3"));
     startRun(
         new ScheduleOptions(

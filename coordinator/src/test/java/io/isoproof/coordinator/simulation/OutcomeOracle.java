@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.checker.Verdict;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ControlRecord;
@@ -10,7 +11,6 @@ import io.isoproof.run.log.FaultState;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.HashSet;
 import java.util.List;
@@ -123,7 +123,7 @@ record OutcomeOracle(SimulatedRun run, RunTruth truth) {
       }
       if (record instanceof FaultRecord fault
           && fault.specification().role() == TargetRole.WORKER
-          && fault.specification().kind() == FaultKind.PARTITION) {
+          && fault.specification().hasType(FaultTypes.PARTITION)) {
         if (fault.state() == FaultState.STUCK) {
           stuckFaultIds.add(fault.id());
         } else if (fault.state() == FaultState.HEALED) {

@@ -3,14 +3,14 @@ package io.isoproof.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.api.FaultType;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
-import io.isoproof.run.schedule.PartitionShape;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
@@ -48,7 +48,7 @@ class PartialFaultScenarioTest {
   }
 
   private static ScheduledFault createFault(
-      int startSecond, int endSecond, FaultKind kind, TargetSelector selector, String... targets) {
+      int startSecond, int endSecond, FaultType kind, TargetSelector selector, String... targets) {
     return new ScheduledFault(
         1_000L * startSecond,
         1_000L * (endSecond - startSecond),
@@ -58,7 +58,7 @@ class PartialFaultScenarioTest {
   }
 
   private void startPartitionOfFirstNode() {
-    startRun(createFault(10, 25, FaultKind.PARTITION, TargetSelector.NAMED, "n1"));
+    startRun(createFault(10, 25, FaultTypes.PARTITION, TargetSelector.NAMED, "n1"));
   }
 
   private void scheduleAt(int millis, Runnable action) {
@@ -99,7 +99,7 @@ class PartialFaultScenarioTest {
 
   @Test
   void faultIsNotStuckOnATargetThatItOmits() {
-    startRun(createFault(15, 18, FaultKind.RESTART, TargetSelector.NAMED, "n1", "n3"));
+    startRun(createFault(15, 18, FaultTypes.RESTART, TargetSelector.NAMED, "n1", "n3"));
     hangAgent("node-3", 4_000, 130_000);
     scheduleAt(5_000, () -> run.database.getNode(2).exitProcess(0));
 
@@ -168,7 +168,7 @@ class PartialFaultScenarioTest {
 
   @Test
   void pauseNamesATargetWhoseAgentIsUnreachable() {
-    startRun(createFault(10, 12, FaultKind.PAUSE, TargetSelector.NAMED, "n1", "n3"));
+    startRun(createFault(10, 12, FaultTypes.PAUSE, TargetSelector.NAMED, "n1", "n3"));
     hangAgent("node-3", 4_000, 20_000);
 
     assertThat(awaitFirstFault(RunOutcome.Kind.VALID).detail())
@@ -178,7 +178,7 @@ class PartialFaultScenarioTest {
 
   @Test
   void pauseThatAnAgentRestartEndsExcusesNoLaterOutage() {
-    startRun(createFault(1, 31, FaultKind.PAUSE, TargetSelector.NAMED, "n1"));
+    startRun(createFault(1, 31, FaultTypes.PAUSE, TargetSelector.NAMED, "n1"));
     crashAgent("node-1", 2_500);
     scheduleAt(7_000, () -> setNodesBroken(true));
     scheduleAt(46_000, () -> setNodesBroken(false));
@@ -197,9 +197,9 @@ class PartialFaultScenarioTest {
   @ValueSource(booleans = {false, true})
   void simultaneousFaultsOnAMinorityStopOneOfThreeNodes(boolean hasTakeover) {
     startRun(
-        createFault(10, 30, FaultKind.PAUSE, TargetSelector.MINORITY, "n1"),
-        createFault(10, 30, FaultKind.PAUSE, TargetSelector.MINORITY, "n2"),
-        createFault(40, 41, FaultKind.PAUSE, TargetSelector.NAMED, "n3"));
+        createFault(10, 30, FaultTypes.PAUSE, TargetSelector.MINORITY, "n1"),
+        createFault(10, 30, FaultTypes.PAUSE, TargetSelector.MINORITY, "n2"),
+        createFault(40, 41, FaultTypes.PAUSE, TargetSelector.NAMED, "n3"));
     // The intents are logged, and not yet acknowledged, when the faults are due.
     scheduleAt(7_000, () -> run.recorders.controlDelayMillis = hasTakeover ? 0 : 3_000);
     scheduleAt(12_000, () -> run.recorders.controlDelayMillis = 0);
@@ -271,15 +271,9 @@ class PartialFaultScenarioTest {
   /** Worker-1 has the only worker process. */
   private void startClientsPartition() {
     var partition =
-        new FaultSpecification(
-            FaultKind.PARTITION,
-            TargetRole.DATABASE,
-            TargetSelector.NAMED,
-            List.of("n1"),
-            PartitionShape.CLIENTS,
-            0,
-            0,
-            0);
+        new FaultSpecification(FaultTypes.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED)
+            .withTargets(TargetSelector.NAMED, List.of("n1"))
+            .withParameters(Map.of("shape", "clients"));
     var schedule =
         new ScheduleOptions(
             List.of(),

@@ -1,9 +1,10 @@
 package io.isoproof.coordinator.simulation;
 
+import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.api.FaultType;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -173,7 +174,7 @@ record RandomTest(
     if (defects.stream().anyMatch(defect -> defect.expectedKind == RunOutcome.Kind.STUCK_FAULT)) {
       fixedFaults.add(
           drawTimes(
-              new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.ONE)
+              new FaultSpecification(FaultTypes.CRASH, TargetRole.DATABASE, TargetSelector.ONE)
                   .withTargets(TargetSelector.NAMED, List.of("n" + variation.nodeCount()))));
     }
     if (simulator.drawBoolean(0.3)) {
@@ -203,7 +204,7 @@ record RandomTest(
       randomFaults.remove(simulator.drawInteger(0, 3));
       randomFaults.remove(simulator.drawInteger(0, 2));
     }
-    randomFaults.removeIf(fault -> !canApply(fault.kind(), fault.role()));
+    randomFaults.removeIf(fault -> fault.impairsLinks() && !hasReplica());
     return new ScheduleOptions(
         !hasLongFault && simulator.drawBoolean(0.7) ? randomFaults : List.of(),
         Duration.ofSeconds(3),
@@ -212,14 +213,14 @@ record RandomTest(
   }
 
   /** A test file cannot partition a cluster of one node. */
-  private boolean canApply(FaultKind kind, TargetRole role) {
-    return role.supportsKind(kind)
-        && (hasReplica() || role != TargetRole.DATABASE || kind != FaultKind.PARTITION);
+  private boolean canApply(FaultType kind, TargetRole role) {
+    return role.supportsType(kind)
+        && (hasReplica() || role != TargetRole.DATABASE || !kind.equals(FaultTypes.PARTITION));
   }
 
-  private FaultKind drawKind(TargetRole role) {
+  private FaultType drawKind(TargetRole role) {
     return simulator.drawElement(
-        Stream.of(FaultKind.CRASH, FaultKind.PAUSE, FaultKind.PARTITION)
+        Stream.of(FaultTypes.CRASH, FaultTypes.PAUSE, FaultTypes.PARTITION)
             .filter(kind -> canApply(kind, role))
             .toList());
   }

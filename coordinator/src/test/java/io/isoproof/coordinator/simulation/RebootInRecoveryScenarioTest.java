@@ -2,10 +2,10 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome.Kind;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -36,7 +36,7 @@ class RebootInRecoveryScenarioTest extends SweepScenario {
       int downtimeMillis,
       Kind expectedKind) {
     FaultSpecification crash =
-        new FaultSpecification(FaultKind.CRASH, TargetRole.DATABASE, TargetSelector.NAMED)
+        new FaultSpecification(FaultTypes.CRASH, TargetRole.DATABASE, TargetSelector.NAMED)
             .withTargets(TargetSelector.NAMED, List.of("n3"));
     startRun(
         new ScheduleOptions(

@@ -2,13 +2,14 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.api.FaultType;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -32,7 +33,7 @@ class ReturningAgentScenarioTest {
     fleet.close();
   }
 
-  private SimulatedRun startRun(FaultKind kind, DatabaseDefect defect) {
+  private SimulatedRun startRun(FaultType kind, DatabaseDefect defect) {
     ScheduledFault fault =
         new ScheduledFault(
             25_000,
@@ -61,18 +62,18 @@ class ReturningAgentScenarioTest {
 
   @ParameterizedTest
   @CsvSource({
-    "PARTITION, 23000, NONE, HEALED, VALID",
-    "PAUSE, 37000, NONE, HEALED, VALID",
-    "PARTITION, 59000, NONE, HEALED, VALID",
-    "CRASH, 37000, HANGS_AFTER_RESTART, STUCK, STUCK_FAULT"
+    "partition, 23000, NONE, HEALED, VALID",
+    "pause, 37000, NONE, HEALED, VALID",
+    "partition, 59000, NONE, HEALED, VALID",
+    "crash, 37000, HANGS_AFTER_RESTART, STUCK, STUCK_FAULT"
   })
   void healIsRepeatedAfterTheCoordinatorsOwnPartition(
-      FaultKind kind,
+      String kind,
       int partitionMillis,
       DatabaseDefect defect,
       FaultState expectedState,
       RunOutcome.Kind expectedKind) {
-    SimulatedRun run = startRun(kind, defect);
+    SimulatedRun run = startRun(FaultTypes.findBuiltInType(kind).orElseThrow(), defect);
 
     new FailureInjector(run)
         .scheduleMachineFailure(27_000, "coordinator-1", FailureKind.PARTITION, partitionMillis);
@@ -86,7 +87,7 @@ class ReturningAgentScenarioTest {
   /** The hung agent of n1 prolongs the final stop. */
   @Test
   void faultIsHealedIfItsLostMachineReturnsInTheFinalStop() {
-    SimulatedRun run = startRun(FaultKind.PAUSE, DatabaseDefect.NONE);
+    SimulatedRun run = startRun(FaultTypes.PAUSE, DatabaseDefect.NONE);
     SimulatedMachine machine = fleet.getMachine("node-3");
     run.scheduleInPhase(RunPhase.RUNNING, 27_000, machine::cutPower);
     SimulatedMachine other = fleet.getMachine("node-1");

@@ -214,7 +214,7 @@ final class RunObserver {
     }
     if (record instanceof FaultRecord fault
         && fault.effective()
-        && (fault.specification().kind().suspendsProcess()
+        && (fault.specification().effect().haltsTargets()
             || fault.stuckParts().stream().anyMatch(FaultRecord.StuckPart::lost))) {
       confirmedFaultIds.add((long) fault.id());
     }

@@ -3,8 +3,10 @@ package io.isoproof.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.api.FaultType;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.ControlRecord;
@@ -13,7 +15,6 @@ import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -53,7 +54,7 @@ class RunScenarioTest {
   }
 
   private static ScheduledFault createFault(
-      int startSecond, int endSecond, FaultKind kind, TargetSelector selector, String... targets) {
+      int startSecond, int endSecond, FaultType kind, TargetSelector selector, String... targets) {
     TargetRole role =
         switch (targets[0].charAt(0)) {
           case 'r' -> TargetRole.RECORDER;
@@ -67,7 +68,7 @@ class RunScenarioTest {
   }
 
   private static ScheduledFault createCrash(int startSecond, int endSecond, String... targets) {
-    return createFault(startSecond, endSecond, FaultKind.CRASH, TargetSelector.NAMED, targets);
+    return createFault(startSecond, endSecond, FaultTypes.CRASH, TargetSelector.NAMED, targets);
   }
 
   private void failMachine(int second, String name, FailureKind kind, int durationMillis) {
@@ -226,9 +227,9 @@ class RunScenarioTest {
   void minorityCountsTheNodesThatAreDown() {
     startRun(
         DatabaseDefect.NONE,
-        createFault(2, 4, FaultKind.PAUSE, TargetSelector.MINORITY, "n1"),
+        createFault(2, 4, FaultTypes.PAUSE, TargetSelector.MINORITY, "n1"),
         createCrash(8, 20, "n2"),
-        createFault(12, 14, FaultKind.PAUSE, TargetSelector.MINORITY, "n1"));
+        createFault(12, 14, FaultTypes.PAUSE, TargetSelector.MINORITY, "n1"));
 
     assertThat(awaitOutcome(RunOutcome.Kind.VALID).getFaults())
         .flatExtracting(fault -> fault.specification().targets())
@@ -250,7 +251,7 @@ class RunScenarioTest {
   void workersStayDuringAScheduledPartitionAndARecorderOutage() {
     startRun(
         DatabaseDefect.NONE,
-        createFault(2, 12, FaultKind.PARTITION, TargetSelector.NAMED, "w1"),
+        createFault(2, 12, FaultTypes.PARTITION, TargetSelector.NAMED, "w1"),
         createCrash(15, 25, "r1", "r2"));
 
     assertThat(awaitOutcome(RunOutcome.Kind.VALID).getWorkerAssignments()).hasSize(2);
@@ -295,9 +296,9 @@ class RunScenarioTest {
   void sweepWaitsForARestartWhoseStepsAreAllSlow() {
     startRun(
         DatabaseDefect.NONE,
-        createFault(5, 6, FaultKind.RESTART, TargetSelector.NAMED, "n1"),
-        createFault(15, 16, FaultKind.RESTART, TargetSelector.NAMED, "n2"),
-        createFault(29, 30, FaultKind.RESTART, TargetSelector.NAMED, "n3"));
+        createFault(5, 6, FaultTypes.RESTART, TargetSelector.NAMED, "n1"),
+        createFault(15, 16, FaultTypes.RESTART, TargetSelector.NAMED, "n2"),
+        createFault(29, 30, FaultTypes.RESTART, TargetSelector.NAMED, "n3"));
     run.scheduleInPhase(
         RunPhase.RUNNING,
         28_500,

@@ -2,7 +2,6 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
@@ -193,7 +192,7 @@ final class SimulatedProcessControl implements ProcessControl {
   }
 
   @Override
-  public String formatUndoCommand(Fault.ProcessFault fault) {
+  public String formatHealCommand() {
     return "kill -CONT " + process.pid;
   }
 

@@ -5,6 +5,7 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.LogStatus;
@@ -15,6 +16,8 @@ import io.isoproof.agent.service.AgentHost;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.agent.service.RunHost;
+import io.isoproof.api.FaultType;
+import io.isoproof.api.LinkFaultType.LinkControl;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,8 +86,8 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
         && rulesByFaultId.values().stream()
             .anyMatch(
                 rule ->
-                    rule instanceof Fault.Partition(var links, _)
-                        && links.contains(new Link(from, to)));
+                    rule instanceof Fault.LinkFault fault
+                        && fault.links().contains(new Link(from, to)));
   }
 
   boolean cutsFromRecorders(String workerName) {
@@ -92,8 +95,8 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
         && rulesByFaultId.values().stream()
             .anyMatch(
                 rule ->
-                    rule instanceof Fault.RecorderPartition(var names)
-                        && names.contains(workerName));
+                    rule instanceof Fault.RecorderPartition fault
+                        && fault.workerNames().contains(workerName));
   }
 
   List<Fault.NetworkFault> listRules() {
@@ -120,6 +123,11 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
   @Override
   public UndoLog getUndoLog() {
     return this;
+  }
+
+  @Override
+  public Optional<FaultType> findFaultType(String kind) {
+    return FaultTypes.findBuiltInType(kind);
   }
 
   @Override
@@ -215,16 +223,25 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
   }
 
   @Override
-  public String applyFault(
-      long faultId, Fault.NetworkFault fault, long leaseMillis, Runnable onInjected)
-      throws IOException {
-    if (run.failsPartitions) {
-      throw new IOException("the rules cut nothing");
-    }
-    run.observer.observeEffect(faultId, machine);
-    rulesByFaultId.put(faultId, fault);
-    onInjected.run();
-    return "the rules are installed";
+  public LinkControl selectLinks(
+      long faultId, Fault.NetworkFault fault, long leaseMillis, Runnable onInjected) {
+    return new LinkControl() {
+      @Override
+      public String cutLinks() throws IOException {
+        if (run.failsPartitions) {
+          throw new IOException("the rules cut nothing");
+        }
+        run.observer.observeEffect(faultId, machine);
+        rulesByFaultId.put(faultId, fault);
+        onInjected.run();
+        return "the rules are installed";
+      }
+
+      @Override
+      public String dropPackets(double probability) {
+        throw new UnsupportedOperationException();
+      }
+    };
   }
 
   @Override

@@ -2,10 +2,10 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -68,7 +68,7 @@ class SlowStopScenarioTest {
               : 0;
         };
     var restart =
-        new FaultSpecification(FaultKind.RESTART, TargetRole.DATABASE, TargetSelector.NAMED)
+        new FaultSpecification(FaultTypes.RESTART, TargetRole.DATABASE, TargetSelector.NAMED)
             .withTargets(TargetSelector.NAMED, List.of("n3"));
 
     SimulatedRun run = awaitValidRun(new ScheduledFault(5_000, 1_000, restart));

@@ -1,8 +1,8 @@
 package io.isoproof.coordinator.simulation;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome.Kind;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -17,7 +17,7 @@ class StuckNodeConfirmationScenarioTest extends SweepScenario {
   @Test
   void correctDatabaseIsValidIfItsStuckFaultHealsBeforeTheConfirmation() {
     FaultSpecification partition =
-        new FaultSpecification(FaultKind.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED)
+        new FaultSpecification(FaultTypes.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED)
             .withTargets(TargetSelector.NAMED, List.of("n1", "n2"));
     startRun(
         new ScheduleOptions(

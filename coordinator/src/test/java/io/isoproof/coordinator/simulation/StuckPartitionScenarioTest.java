@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.run.log.ClusterSwept.NodeResult;
@@ -9,7 +10,6 @@ import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.outcome.RunOutcome.Kind;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -47,7 +47,7 @@ class StuckPartitionScenarioTest {
         new ScheduledFault(
             25_000,
             3_000,
-            new FaultSpecification(FaultKind.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED)
+            new FaultSpecification(FaultTypes.PARTITION, TargetRole.DATABASE, TargetSelector.NAMED)
                 .withTargets(TargetSelector.NAMED, List.of(isolatedNode)));
     return new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(partition));
   }
@@ -128,7 +128,7 @@ class StuckPartitionScenarioTest {
         new ScheduledFault(
             25_000,
             3_000,
-            new FaultSpecification(FaultKind.PARTITION, TargetRole.WORKER, TargetSelector.ONE));
+            new FaultSpecification(FaultTypes.PARTITION, TargetRole.WORKER, TargetSelector.ONE));
     ScheduleOptions schedule =
         new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, List.of(partition));
     run =

@@ -2,9 +2,9 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -40,7 +40,7 @@ class SweepDelayScenarioTest {
   }
 
   private static void assertLossIsProvenDespiteStuckPause(SimulatedFleet fleet, TargetRole role) {
-    FaultSpecification pause = new FaultSpecification(FaultKind.PAUSE, role, TargetSelector.ONE);
+    FaultSpecification pause = new FaultSpecification(FaultTypes.PAUSE, role, TargetSelector.ONE);
     ScheduleOptions faults =
         new ScheduleOptions(
             List.of(),

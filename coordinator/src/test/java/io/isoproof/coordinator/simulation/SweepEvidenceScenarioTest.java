@@ -3,6 +3,7 @@ package io.isoproof.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
@@ -13,7 +14,6 @@ import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.RunOutcome.Kind;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -202,7 +202,7 @@ class SweepEvidenceScenarioTest extends SweepScenario {
   void successorSweepsANodeWhoseStuckFaultHealsAfterItsClusterHasFinished(
       DatabaseDefect defect, Kind expectedKind, Status expectedStatus) {
     FaultSpecification pause =
-        new FaultSpecification(FaultKind.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)
+        new FaultSpecification(FaultTypes.PAUSE, TargetRole.DATABASE, TargetSelector.NAMED)
             .withTargets(TargetSelector.NAMED, List.of("n3"));
     startRun(
         new ScheduleOptions(

@@ -56,7 +56,7 @@ public record FaultView(FaultRecord record, TimeAxis axis) {
 
   Band createBand() {
     return new Band(
-        record.specification().kind().toString(),
+        record.specification().kind(),
         formatLabel(),
         axis.toSeconds(getStartMicros()),
         record.healedAtMillis() == null ? null : axis.toSeconds(getEndMicros()));

@@ -1,44 +1,67 @@
 package io.isoproof.run.config;
 
-import io.isoproof.run.schedule.FaultKind;
+import io.isoproof.agent.fault.PartitionShape;
+import io.isoproof.api.FaultParameter;
+import io.isoproof.api.FaultType;
 import io.isoproof.run.schedule.FaultSpecification;
-import io.isoproof.run.schedule.PartitionShape;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Parses the {@code faults} section. */
 final class FaultsParser {
   static final List<String> KEYS = List.of("random", "interval", "duration", "schedule");
-  static final List<String> FAULT_KEYS =
-      List.of("kind", "role", "target", "shape", "loss-percent", "offset", "cluster");
-  static final List<String> SCHEDULED_FAULT_KEYS =
-      Stream.concat(Stream.of("at", "duration", "skippable"), FAULT_KEYS.stream()).toList();
+  private static final List<String> COMMON_FAULT_KEYS =
+      List.of("kind", "role", "target", "cluster");
+  private static final List<String> TIME_KEYS = List.of("at", "duration", "skippable");
+
   private static final int MAX_RUN_FAULT_COUNT = 1_000_000;
   private static final List<TargetSelector> SELECTORS =
       List.copyOf(EnumSet.complementOf(EnumSet.of(TargetSelector.NAMED)));
 
+  private final List<FaultType> types;
   private final Map<TargetRole, List<String>> processNames;
+  private final List<String> faultKeys;
+  private final List<String> scheduledFaultKeys;
   private final boolean managesNodes;
   private final int clusterCount;
   private final Duration runDuration;
 
   FaultsParser(
+      List<FaultType> types,
       Map<TargetRole, List<String>> processNames,
       boolean managesNodes,
       int clusterCount,
       Duration runDuration) {
+    this.types = types;
+    faultKeys = listFaultKeys(types);
+    scheduledFaultKeys = listScheduledFaultKeys(types);
     this.clusterCount = clusterCount;
     this.processNames = processNames;
     this.managesNodes = managesNodes;
     this.runDuration = runDuration;
+  }
+
+  /** Returns the keys of a random fault, with the parameters of all {@code types}. */
+  static List<String> listFaultKeys(List<FaultType> types) {
+    return Stream.concat(
+            COMMON_FAULT_KEYS.stream(),
+            types.stream().flatMap(type -> type.getParameters().stream()).map(FaultParameter::name))
+        .distinct()
+        .toList();
+  }
+
+  static List<String> listScheduledFaultKeys(List<FaultType> types) {
+    return Stream.concat(TIME_KEYS.stream(), listFaultKeys(types).stream()).toList();
   }
 
   ScheduleOptions parseFaults(YamlMapping root) {
@@ -84,19 +107,19 @@ final class FaultsParser {
   private List<FaultSpecification> listDefaultFaults() {
     boolean hasLinks = listNames(TargetRole.DATABASE).size() > 1;
     return ScheduleOptions.DEFAULT.randomFaults().stream()
-        .filter(fault -> managesNodes && (hasLinks || fault.kind() != FaultKind.PARTITION))
+        .filter(fault -> managesNodes && (hasLinks || !fault.impairsLinks()))
         .toList();
   }
 
   private FaultSpecification parseRandomFault(YamlValue entry) {
     return parseFault(
         entry.isMapping()
-            ? entry.asMapping(FAULT_KEYS)
+            ? entry.asMapping(faultKeys)
             : new YamlMapping(entry, Map.of("kind", entry)));
   }
 
   private ScheduledFault parseScheduledFault(YamlValue entry, Duration defaultDuration) {
-    YamlMapping fault = entry.asMapping(SCHEDULED_FAULT_KEYS);
+    YamlMapping fault = entry.asMapping(scheduledFaultKeys);
     Duration start = fault.requireValue("at").parseText(Quantities::parseDuration);
     FaultSpecification specification = parseFault(fault);
     if (start.compareTo(runDuration) >= 0 && specification.role() == TargetRole.DATABASE) {
@@ -113,41 +136,69 @@ final class FaultsParser {
   }
 
   private FaultSpecification parseFault(YamlMapping fault) {
-    FaultKind kind = fault.requireValue("kind").asConstant(List.of(FaultKind.values()));
+    List<String> kinds = listKinds(_ -> true);
+    FaultType type = types.get(kinds.indexOf(fault.requireValue("kind").asChoice(kinds)));
     TargetRole role = fault.getConstant("role", TargetRole.DATABASE);
-    if (!role.supportsKind(kind)) {
+    if (!role.supportsType(type)) {
       throw fault.createError(
-          "kind",
-          "role %s supports only %s."
-              .formatted(role, Stream.of(FaultKind.values()).filter(role::supportsKind).toList()));
+          "kind", "role %s supports only %s.".formatted(role, listKinds(role::supportsType)));
     }
     if (role == TargetRole.DATABASE && !managesNodes) {
       throw fault.createError(
           "kind",
           "faults need nodes that agents start. Replace database.attach with database.nodes, or write 'faults: none'.");
     }
-    requireKind(fault, kind, "shape", FaultKind.PARTITION);
-    requireKind(fault, kind, "loss-percent", FaultKind.PACKET_LOSS);
-    requireKind(fault, kind, "offset", FaultKind.CLOCK_OFFSET);
-    PartitionShape shape = fault.getConstant("shape", PartitionShape.ISOLATE);
     FaultSpecification untargeted =
-        new FaultSpecification(
-            kind,
-            role,
-            shape.dividesTargets() ? TargetSelector.ALL : TargetSelector.ANY,
-            List.of(),
-            shape,
-            fault.getInteger("loss-percent", 1, 99, FaultSpecification.DEFAULT_LOSS_PERCENT),
-            fault
-                .parseValue("offset", Quantities::parseSignedMillis)
-                .orElse(FaultSpecification.DEFAULT_OFFSET_MILLIS),
-            parseCluster(fault, role));
+        new FaultSpecification(type, role, TargetSelector.ANY)
+            .withParameters(parseParameters(fault, type))
+            .withCluster(parseCluster(fault, role));
     FaultSpecification specification =
-        fault.findValue("target").map(target -> parseTarget(target, untargeted)).orElse(untargeted);
-    if (kind == FaultKind.PARTITION && role == TargetRole.DATABASE) {
-      validatePartition(fault, specification);
+        fault
+            .findValue("target")
+            .map(target -> parseTarget(target, untargeted))
+            .orElseGet(
+                () ->
+                    untargeted.withTargets(
+                        untargeted.dividesTargets() ? TargetSelector.ALL : TargetSelector.ANY,
+                        List.of()));
+    if (role == TargetRole.DATABASE) {
+      specification.findShape().ifPresent(shape -> validateShape(fault, specification, shape));
     }
     return specification;
+  }
+
+  private List<String> listKinds(Predicate<FaultType> filter) {
+    return types.stream().filter(filter).map(FaultType::getName).toList();
+  }
+
+  private Map<String, String> parseParameters(YamlMapping fault, FaultType type) {
+    Map<String, String> values = new HashMap<>();
+    for (FaultParameter parameter : type.getParameters()) {
+      values.put(
+          parameter.name(),
+          fault
+              .findValue(parameter.name())
+              .map(value -> parseParameter(value, parameter))
+              .orElseGet(parameter::formatDefaultValue));
+    }
+    for (String key : faultKeys.subList(COMMON_FAULT_KEYS.size(), faultKeys.size())) {
+      if (!values.containsKey(key) && fault.findValue(key).isPresent()) {
+        List<String> owners = listKinds(other -> listFaultKeys(List.of(other)).contains(key));
+        throw fault.createError(
+            key, "only kind " + String.join(" or ", owners) + " has this key. Remove it.");
+      }
+    }
+    return values;
+  }
+
+  private static String parseParameter(YamlValue value, FaultParameter parameter) {
+    return switch (parameter) {
+      case FaultParameter.Choice choice -> value.asChoice(choice.values());
+      case FaultParameter.IntegerRange range ->
+          Integer.toString(value.asInteger(range.minimum(), range.maximum()));
+      case FaultParameter.SignedDuration _ ->
+          Quantities.formatMillis(value.parseText(Quantities::parseSignedMillis));
+    };
   }
 
   private int parseCluster(YamlMapping fault, TargetRole role) {
@@ -156,13 +207,6 @@ final class FaultsParser {
       throw fault.createError("cluster", "only role database has this key. Remove it.");
     }
     return clusterCount == 1 ? 0 : cluster;
-  }
-
-  private static void requireKind(
-      YamlMapping fault, FaultKind kind, String key, FaultKind expectedKind) {
-    if (kind != expectedKind && fault.findValue(key).isPresent()) {
-      throw fault.createError(key, "only kind " + expectedKind + " has this key. Remove it.");
-    }
   }
 
   private FaultSpecification parseTarget(YamlValue target, FaultSpecification specification) {
@@ -205,8 +249,8 @@ final class FaultsParser {
             .toList());
   }
 
-  private void validatePartition(YamlMapping fault, FaultSpecification specification) {
-    PartitionShape shape = specification.shape();
+  private void validateShape(
+      YamlMapping fault, FaultSpecification specification, PartitionShape shape) {
     boolean isNamed = specification.selector() == TargetSelector.NAMED;
     if (shape.dividesTargets() && !isNamed && specification.selector() != TargetSelector.ALL) {
       throw fault.createError(

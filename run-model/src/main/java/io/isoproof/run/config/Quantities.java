@@ -2,7 +2,7 @@ package io.isoproof.run.config;
 
 import static java.util.Objects.requireNonNull;
 
-import java.math.BigDecimal;
+import io.isoproof.api.FaultParameter;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -56,7 +56,7 @@ public final class Quantities {
 
   /** Formats a duration in seconds, exactly, as {@link #parseDuration} reads it. */
   public static String formatMillis(long millis) {
-    return BigDecimal.valueOf(millis, 3).stripTrailingZeros().toPlainString() + "s";
+    return FaultParameter.SignedDuration.formatValue(Duration.ofMillis(millis));
   }
 
   public static String formatDuration(Duration duration) {

@@ -66,13 +66,8 @@ public final class ScheduleFormatter {
     if (specification.cluster() > 0) {
       entry.add("cluster: " + specification.cluster());
     }
-    switch (specification.kind()) {
-      case PARTITION -> entry.add("shape: " + specification.shape());
-      case PACKET_LOSS -> entry.add("loss-percent: " + specification.lossPercent());
-      case CLOCK_OFFSET ->
-          entry.add("offset: " + Quantities.formatMillis(specification.offsetMillis()));
-      case CRASH, RESTART, PAUSE -> {}
-    }
+    specification.parameters().forEach((name, value) -> entry.add(name + ": " + value));
+
     entry.add("target: " + formatTarget(specification));
     if (fault.skippable()) {
       entry.add("skippable: true");

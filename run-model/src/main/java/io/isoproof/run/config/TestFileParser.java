@@ -3,6 +3,7 @@ package io.isoproof.run.config;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.ModelNames;
 import io.isoproof.recorder.RecorderConfiguration;
@@ -243,6 +244,7 @@ public final class TestFileParser {
         workload,
         recording,
         new FaultsParser(
+                FaultTypes.BUILT_IN,
                 TestConfiguration.listUnqualifiedNames(database, workload, recording),
                 database.managesNodes(),
                 database.countClusters(),

@@ -6,7 +6,6 @@ import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.PlanPass;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.workload.WorkerCounts;
@@ -52,7 +51,7 @@ record ClusterWorkload(
   record PlannedFault(
       int id,
       ScheduledFault schedule,
-      FaultKind kind,
+      String kind,
       boolean effective,
       boolean skipped,
       long durationMillis,
@@ -112,7 +111,7 @@ record ClusterWorkload(
           skippedIds.contains(id)
               && fault.startMillis()
                   <= recoveryEndByClusterNumber.getOrDefault(number, timeoutMillis);
-      FaultKind kind = (record == null ? fault.specification() : record.specification()).kind();
+      String kind = (record == null ? fault.specification() : record.specification()).kind();
       faults.add(
           new PlannedFault(
               id,
@@ -149,7 +148,7 @@ record ClusterWorkload(
     long healMillis = log.findHealElapsedMillis(record.id()).orElse(duration.actualMillis());
     // A network fault has no held interval that would show how long it outlasted its plan.
     long marginMillis =
-        record.specification().kind().dropsPackets() ? ScheduledFault.LEASE_MARGIN_MILLIS : 0;
+        record.specification().impairsLinks() ? ScheduledFault.LEASE_MARGIN_MILLIS : 0;
     return Math.min(fault.durationMillis() + marginMillis, healMillis - fault.startMillis());
   }
 

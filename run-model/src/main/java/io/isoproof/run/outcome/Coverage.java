@@ -67,7 +67,7 @@ public record Coverage(
           && !(fault.skipped() && allowsSkippedFaults)
           && (effective || schedule.startMillis() < dueMillis)) {
         plannedCount += fault.skipped() ? 0 : 1;
-        effectiveCountByKind.merge(fault.kind().toString(), effective ? 1L : 0L, Long::sum);
+        effectiveCountByKind.merge(fault.kind(), effective ? 1L : 0L, Long::sum);
       }
     }
     CoverageWindows.Windows windows = CoverageWindows.listWindows(workload);

@@ -2,6 +2,7 @@ package io.isoproof.run.schedule;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import io.isoproof.agent.kind.FaultTypes;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -28,7 +29,7 @@ public record ScheduleOptions(
   /** With {@link #JITTER}, one round of these four faults takes at most 30 s. */
   public static final ScheduleOptions DEFAULT =
       new ScheduleOptions(
-          Stream.of(FaultKind.CRASH, FaultKind.RESTART, FaultKind.PAUSE, FaultKind.PARTITION)
+          Stream.of(FaultTypes.CRASH, FaultTypes.RESTART, FaultTypes.PAUSE, FaultTypes.PARTITION)
               .map(kind -> new FaultSpecification(kind, TargetRole.DATABASE, TargetSelector.ANY))
               .toList(),
           Duration.ofSeconds(3),
@@ -77,8 +78,7 @@ public record ScheduleOptions(
   public boolean partitionsWorkers() {
     return Stream.concat(
             randomFaults.stream(), fixedFaults.stream().map(ScheduledFault::specification))
-        .anyMatch(
-            fault -> fault.kind() == FaultKind.PARTITION && fault.role() == TargetRole.WORKER);
+        .anyMatch(fault -> fault.impairsLinks() && fault.role() == TargetRole.WORKER);
   }
 
   public ScheduleOptions filterFaults(Predicate<FaultSpecification> filter) {

@@ -1,6 +1,9 @@
 package io.isoproof.run.schedule;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.api.FaultType;
+import java.util.List;
 
 /** The kind of process that a fault targets. */
 public enum TargetRole {
@@ -11,13 +14,15 @@ public enum TargetRole {
   AGENT,
   COORDINATOR;
 
-  /** Returns whether {@code kind} can be applied to processes of this role. */
-  public boolean supportsKind(FaultKind kind) {
+  /** Returns whether {@code type} can be applied to processes of this role. */
+  public boolean supportsType(FaultType type) {
+    boolean signalsProcess =
+        List.of(FaultTypes.CRASH, FaultTypes.RESTART, FaultTypes.PAUSE).contains(type);
     return switch (this) {
       case DATABASE -> true;
-      case RECORDER, CHECKER -> kind.suspendsProcess();
-      case WORKER -> kind.suspendsProcess() || kind == FaultKind.PARTITION;
-      case AGENT, COORDINATOR -> kind == FaultKind.CRASH;
+      case RECORDER, CHECKER -> signalsProcess;
+      case WORKER -> signalsProcess || type.equals(FaultTypes.PARTITION);
+      case AGENT, COORDINATOR -> type.equals(FaultTypes.CRASH);
     };
   }
 

@@ -1,12 +1,12 @@
 package io.isoproof.run.state;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ public record RunDescription(String runId, TestConfiguration configuration, Plac
       Map<String, String> options, List<OptionRequirement> optionRequirements) {
     boolean offsetsClocks =
         configuration.generateSchedule().stream()
-            .anyMatch(fault -> fault.specification().kind() == FaultKind.CLOCK_OFFSET);
+            .anyMatch(fault -> fault.specification().hasType(FaultTypes.CLOCK_OFFSET));
     return new RunAssignment(
         configuration.database().plugin(),
         new Cluster(runId, listNodes(), options),

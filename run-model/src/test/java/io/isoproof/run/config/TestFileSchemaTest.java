@@ -3,9 +3,10 @@ package io.isoproof.run.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.agent.fault.PartitionShape;
+import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.api.FaultType;
 import io.isoproof.proof.ConsistencyModel;
-import io.isoproof.run.schedule.FaultKind;
-import io.isoproof.run.schedule.PartitionShape;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.transport.Json;
 import java.io.IOException;
@@ -39,15 +40,16 @@ class TestFileSchemaTest {
             Map.entry("/properties/timeouts", TestFileParser.TIMEOUT_KEYS),
             Map.entry("/properties/fleet", TestFileParser.FLEET_KEYS),
             Map.entry("/properties/faults/anyOf/1", FaultsParser.KEYS),
-            Map.entry("/$defs/fault", FaultsParser.FAULT_KEYS),
-            Map.entry("/$defs/scheduledFault", FaultsParser.SCHEDULED_FAULT_KEYS),
+            Map.entry("/$defs/fault", FaultsParser.listFaultKeys(FaultTypes.BUILT_IN)),
+            Map.entry(
+                "/$defs/scheduledFault", FaultsParser.listScheduledFaultKeys(FaultTypes.BUILT_IN)),
             Map.entry("/$defs/secret", DatabaseParser.SECRET_KEYS),
             Map.entry("/properties/health", HealthSection.KEYS))
         .forEach(
             (pointer, keys) -> {
               assertThat(schema.at(pointer + "/properties").fieldNames())
                   .toIterable()
-                  .containsExactlyElementsOf(keys);
+                  .containsExactlyInAnyOrderElementsOf(keys);
               assertThat(keys).allMatch(key -> page.contains("`" + key + "`"), "is on the page");
             });
   }
@@ -58,7 +60,8 @@ class TestFileSchemaTest {
         .toIterable()
         .containsExactlyElementsOf(ClockFaultsParser.KEYS);
     assertThat(schema.at("/$defs/faultKind/enum"))
-        .isEqualTo(Json.MAPPER.valueToTree(FaultKind.values()));
+        .isEqualTo(
+            Json.MAPPER.valueToTree(FaultTypes.BUILT_IN.stream().map(FaultType::getName).toList()));
     assertThat(schema.at("/$defs/fault/properties/role/enum"))
         .isEqualTo(Json.MAPPER.valueToTree(TargetRole.values()));
     assertThat(schema.at("/$defs/fault/properties/shape/enum"))

@@ -30,7 +30,6 @@ import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeState;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.placement.Placement;
-import io.isoproof.run.schedule.FaultKind;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.workload.WorkerCounts;
@@ -488,7 +487,7 @@ class CheckOutcomeTest {
   @Test
   void everyPlannedKindMustTakeEffectEvenIfItWasSkipped() {
     LoggedRun run = new LoggedRun();
-    run.takesEffect = fault -> fault.specification().kind() != FaultKind.PARTITION;
+    run.takesEffect = fault -> !fault.specification().impairsLinks();
     verifyOutcome(run, 2, "No planned partition fault took effect");
     run.isSkipped = run.takesEffect.negate();
     verifyOutcome(run, 2, "No planned partition fault took effect");

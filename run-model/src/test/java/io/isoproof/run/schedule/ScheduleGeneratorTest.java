@@ -27,7 +27,7 @@ class ScheduleGeneratorTest {
       assertThat(generateDefault(30, seed))
           .allMatch(fault -> fault.startMillis() + fault.durationMillis() <= 30_000)
           .extracting(fault -> fault.specification().kind())
-          .contains(FaultKind.CRASH, FaultKind.RESTART, FaultKind.PAUSE, FaultKind.PARTITION);
+          .contains("crash", "restart", "pause", "partition");
     }
   }
 
@@ -38,7 +38,7 @@ class ScheduleGeneratorTest {
           .map(ScheduledFault::specification)
           .filteredOn(fault -> fault.selector() == TargetSelector.PRIMARIES)
           .map(FaultSpecification::kind)
-          .contains(FaultKind.CRASH, FaultKind.RESTART, FaultKind.PAUSE, FaultKind.PARTITION);
+          .contains("crash", "restart", "pause", "partition");
     }
   }
 

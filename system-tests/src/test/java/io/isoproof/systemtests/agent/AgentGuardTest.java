@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.AgentRequest;
@@ -127,7 +128,7 @@ class AgentGuardTest {
       Path unrelated = Files.createDirectories(agent.getAgentDirectory().resolve("unrelated"));
       agent.startRun(RUN_ID, 1, Map.of());
       List<ProcessEntry> tree = agent.listTree("n1");
-      agent.applyFault(1, new Fault.Pause(List.of("n1")));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n1")));
       RunAssignment firstRun = agent.call(new AgentRequest.Describe()).activeRun();
       agent.call(new AgentRequest.EndRun(true, false, "{}", RunCompletion.FINISHED));
       agent.awaitNode("n1");

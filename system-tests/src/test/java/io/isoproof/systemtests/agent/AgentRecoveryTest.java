@@ -4,6 +4,7 @@ import static io.isoproof.systemtests.agent.AgentFixture.LONG_LEASE;
 import static io.isoproof.systemtests.agent.AgentFixture.RUN_ID;
 import static io.isoproof.systemtests.agent.AgentFixture.startCluster;
 import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
+import static io.isoproof.systemtests.agent.TestFaults.createPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessEntry;
@@ -37,10 +39,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 @ExtendWith(EnvironmentExtension.class)
 class AgentRecoveryTest {
   static final int ROUND_COUNT = Integer.getInteger("isoproof.agentKillRounds", 1);
-  private static final Fault PAUSE = new Fault.Pause(List.of("n1"));
-  private static final Fault PARTITION = new Fault.Partition(List.of(new Link(Link.CLIENTS, "n1")));
+  private static final Fault PAUSE = new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n1"));
+  private static final Fault PARTITION = createPartition(List.of(new Link(Link.CLIENTS, "n1")));
   private static final List<Fault> FAULTS =
-      List.of(PAUSE, new Fault.Crash(List.of("n1")), PARTITION);
+      List.of(PAUSE, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")), PARTITION);
 
   private enum Step {
     APPLYING,
@@ -171,7 +173,11 @@ class AgentRecoveryTest {
       long recorderPid = agent.call(agent.createRecorderRequest()).pid();
       agent.rejoinRun(5);
       assertThatThrownBy(
-              () -> agent.applyFault(1, new Fault.Crash(List.of(ProcessStatus.AGENT_PROCESS_NAME))))
+              () ->
+                  agent.applyFault(
+                      1,
+                      new Fault.ProcessFault(
+                          FaultTypes.CRASH, List.of(ProcessStatus.AGENT_PROCESS_NAME))))
           .hasMessageContaining("closed");
       agent.killAgent();
       ProcessHandle.of(recorderPid).orElseThrow().destroyForcibly();
@@ -219,7 +225,7 @@ class AgentRecoveryTest {
     try (var agent = new AgentFixture(environment, directory, Map.of())) {
       agent.openRun(RUN_ID, 1, Map.of("style", "service"));
       killAgentDuringStart(agent, new AgentRequest.StartNode("n1"));
-      agent.applyFault(1, new Fault.Crash(List.of("n1")));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")));
       killAgentDuringStart(agent, new AgentRequest.HealFault(1));
       agent.healFault(1);
     }
@@ -248,9 +254,11 @@ class AgentRecoveryTest {
       agent.startRun(RUN_ID, 2, Map.of("style", "service"));
       Path hold = Files.createFile(agent.resolveRunFile("hold"));
       try {
-        agent.applyFault(1, new Fault.Crash(List.of("n1")), Duration.ofMillis(1));
+        agent.applyFault(
+            1, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")), Duration.ofMillis(1));
         agent.awaitNode("n1");
-        agent.applyFault(2, new Fault.Pause(List.of("n2")), Duration.ofMillis(1));
+        agent.applyFault(
+            2, new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n2")), Duration.ofMillis(1));
         agent.awaitNode("n2");
       } finally {
         Files.delete(hold);
@@ -265,7 +273,7 @@ class AgentRecoveryTest {
     Path disk = Files.createDirectory(directory.resolve("data"));
     Commands.runCommand(List.of("mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", disk.toString()));
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
-      agent.applyFault(1, new Fault.Crash(List.of("n1")));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")));
       Path filler = disk.resolve("filler");
       assertThatThrownBy(() -> Files.write(filler, new byte[1 << 20]))
           .isInstanceOf(IOException.class);
@@ -365,7 +373,7 @@ class AgentRecoveryTest {
   private static List<ProcessEntry> restartWithoutRecord(AgentFixture agent, String style)
       throws Exception {
     agent.startRun(RUN_ID, 1, Map.of("style", style));
-    agent.applyFault(1, new Fault.Crash(List.of("n1")));
+    agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")));
     // Every write of the record fails while its temporary file is a directory.
     Path temporaryFile = agent.resolveRunFile("agents/n1/processes/n1.json.tmp");
     Files.delete(temporaryFile);
@@ -402,8 +410,8 @@ class AgentRecoveryTest {
       Environment environment, @TempDir Path directory) throws Exception {
     try (var agent = new AgentFixture(environment, directory, Map.of())) {
       agent.startRun(RUN_ID, 2, Map.of("style", "service"));
-      agent.applyFault(1, new Fault.Crash(List.of("n1")));
-      agent.applyFault(2, new Fault.Pause(List.of("n2")));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")));
+      agent.applyFault(2, new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n2")));
       Path hold = Files.createFile(agent.resolveRunFile("hold"));
       try {
         agent.sendWithoutWaiting(new AgentRequest.HealFault(1));
@@ -416,7 +424,7 @@ class AgentRecoveryTest {
         agent.awaitNode("n2");
         assertThat(agent.call(new AgentRequest.GetStatus()).activeFaults())
             .contains(new FaultStatus(1, FaultStatus.State.INTERRUPTED, "it restarted"));
-        agent.applyFault(3, new Fault.Pause(List.of("n2")));
+        agent.applyFault(3, new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n2")));
       } finally {
         Files.delete(hold);
       }
@@ -481,7 +489,7 @@ class AgentRecoveryTest {
       throws Exception {
     try (var agent = new AgentFixture(environment, directory, Map.of())) {
       agent.startRun(RUN_ID, 1, Map.of("password", "0nly-me"));
-      agent.applyFault(1, new Fault.Crash(List.of("n1")));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")));
       Files.createFile(agent.resolveRunFile("nodes/n1/reject-password"));
 
       assertThat(agent.call(new AgentRequest.HealFault(1)).detail())

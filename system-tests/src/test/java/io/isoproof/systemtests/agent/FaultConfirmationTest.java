@@ -3,11 +3,14 @@ package io.isoproof.systemtests.agent;
 import static io.isoproof.systemtests.agent.AgentFixture.RUN_ID;
 import static io.isoproof.systemtests.agent.AgentFixture.startWithWrapper;
 import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
+import static io.isoproof.systemtests.agent.TestFaults.createPacketLoss;
+import static io.isoproof.systemtests.agent.TestFaults.createPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.protocol.AgentRequest;
@@ -41,11 +44,11 @@ class FaultConfirmationTest {
                   .selectOwners(agent.listTree("n1"))
                   .isEmpty());
 
-      assertThat(agent.expectNoEffect(1, new Fault.Partition(LINKS)))
+      assertThat(agent.expectNoEffect(1, createPartition(LINKS)))
           .contains("network namespace of its own");
-      assertThat(agent.expectNoEffect(2, new Fault.PacketLoss(LINKS, 0.9)))
+      assertThat(agent.expectNoEffect(2, createPacketLoss(LINKS, 90)))
           .contains("network namespace of its own");
-      agent.applyFault(3, new Fault.Pause(List.of("n1")));
+      agent.applyFault(3, new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n1")));
     }
   }
 
@@ -57,7 +60,7 @@ class FaultConfirmationTest {
       agent.openRun(RUN_ID, 2, Map.of());
       agent.call(new AgentRequest.StartNode("n1"));
 
-      assertThat(agent.expectNoEffect(1, new Fault.Partition(LINKS))).contains("no process");
+      assertThat(agent.expectNoEffect(1, createPartition(LINKS))).contains("no process");
     }
   }
 

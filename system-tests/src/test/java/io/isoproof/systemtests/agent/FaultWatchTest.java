@@ -2,10 +2,12 @@ package io.isoproof.systemtests.agent;
 
 import static io.isoproof.systemtests.agent.AgentFixture.startCluster;
 import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
+import static io.isoproof.systemtests.agent.TestFaults.createClockOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.protocol.AgentRequest;
@@ -32,7 +34,7 @@ class FaultWatchTest {
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
       List<ProcessEntry> tree = agent.listTree("n1");
-      agent.applyFault(1, new Fault.Pause(TARGETS));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.PAUSE, TARGETS));
 
       Signal.CONT.sendTo(tree.getLast().pid());
 
@@ -40,7 +42,7 @@ class FaultWatchTest {
           .startsWith("process " + tree.getLast().pid() + " of n1 was no longer suspended, after ");
       agent.healFault(1);
 
-      agent.applyFault(2, new Fault.Pause(TARGETS));
+      agent.applyFault(2, new Fault.ProcessFault(FaultTypes.PAUSE, TARGETS));
       Signal.KILL.sendTo(tree.getFirst().pid());
       assertThat(awaitInterruption(agent)).contains("n1");
     }
@@ -51,9 +53,9 @@ class FaultWatchTest {
   void overlappingFaultsDoNotEndEachOther(Environment environment, @TempDir Path directory)
       throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
-      agent.applyFault(1, new Fault.Pause(TARGETS));
-      agent.applyFault(2, new Fault.Restart(TARGETS));
-      agent.applyFault(3, new Fault.Crash(TARGETS));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.PAUSE, TARGETS));
+      agent.applyFault(2, new Fault.ProcessFault(FaultTypes.RESTART, TARGETS));
+      agent.applyFault(3, new Fault.ProcessFault(FaultTypes.CRASH, TARGETS));
 
       for (long faultId : List.of(2, 1, 3)) {
         assertThat(agent.healFault(faultId).interruption()).isNull();
@@ -69,7 +71,7 @@ class FaultWatchTest {
       ScriptedNode node =
           new ScriptedNode(agent, "n1").setServiceCommand("test -e server.pid || { SERVER & }");
       node.startReadyNode();
-      agent.applyFault(1, new Fault.Crash(TARGETS));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, TARGETS));
 
       Process server =
           new ProcessBuilder("sh", "-c", node.expandServer("exec SERVER"))
@@ -98,9 +100,9 @@ class FaultWatchTest {
           new ScriptedNode(agent, "n1")
               .setCommand("start", "SERVER; env -u LD_PRELOAD SERVER; sleep 600")
               .startReadyNode();
-      Fault offset = new Fault.ClockOffset(TARGETS, 60_000);
+      Fault offset = createClockOffset(TARGETS, 60_000);
       agent.applyFault(1, offset);
-      agent.applyFault(2, new Fault.ClockOffset(TARGETS, -60_000));
+      agent.applyFault(2, createClockOffset(TARGETS, -60_000));
       assertThat(agent.healFault(1).interruption()).isNull();
 
       Files.writeString(findOffsetFile(agent), "+0");

@@ -3,17 +3,19 @@ package io.isoproof.systemtests.agent;
 import static io.isoproof.systemtests.agent.AgentFixture.LONG_LEASE;
 import static io.isoproof.systemtests.agent.AgentFixture.startCluster;
 import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
+import static io.isoproof.systemtests.agent.TestFaults.createPacketLoss;
+import static io.isoproof.systemtests.agent.TestFaults.createPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.network.NftablesFilter;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.agent.protocol.Capability;
 import io.isoproof.api.Node;
 import io.isoproof.workload.WorkerRequest;
 import java.io.IOException;
@@ -63,7 +65,7 @@ class NetworkFaultTest {
     agent.connectNodes("n2", "n1", "inbound");
     agent.connectNodes("n3", "n2", "other");
 
-    FaultStatus status = agent.applyFault(1, new Fault.Partition(List.of(N1_TO_N2)));
+    FaultStatus status = agent.applyFault(1, createPartition(List.of(N1_TO_N2)));
     assertThat(status.detail()).startsWith("n1 cannot reach n2");
     for (String label : List.of("outbound", "inbound")) {
       agent.queryNode("n1", "write " + label);
@@ -85,7 +87,7 @@ class NetworkFaultTest {
   void preparedPartitionCutsNothingUntilAppliedAndThenEveryPackedNode(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 3)) {
-      Fault partition = new Fault.Partition(List.of(CLIENTS_TO_N1, new Link(Link.CLIENTS, "n3")));
+      Fault partition = createPartition(List.of(CLIENTS_TO_N1, new Link(Link.CLIENTS, "n3")));
       agent.call(new AgentRequest.PrepareFault(partition));
       agent.awaitNode("n1");
 
@@ -118,7 +120,8 @@ class NetworkFaultTest {
       var expectedPorts = Map.of("n1", Set.of(firstPort, 1101), "n2", Set.of(secondPort, 1102));
       waitUntil("the ports are reported", () -> getUndeclaredPorts(agent).equals(expectedPorts));
 
-      agent.applyFault(1, new Fault.Partition(List.of(N1_TO_N2), getUndeclaredPorts(agent)));
+      agent.applyFault(
+          1, createPartition(List.of(N1_TO_N2)).withUndeclaredPorts(getUndeclaredPorts(agent)));
 
       for (String label : List.of("inbound", "outbound")) {
         agent.queryNode("n1", "write " + label);
@@ -139,7 +142,7 @@ class NetworkFaultTest {
   void portThatAPartitionDoesNotNameInterruptsItAndPreventsTheNext(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 2)) {
-      Fault partition = new Fault.Partition(List.of(N1_TO_N2));
+      Fault partition = createPartition(List.of(N1_TO_N2));
       agent.applyFault(1, partition);
 
       String problem = "n2 began to listen on port " + agent.queryNode("n2", "listen");
@@ -162,7 +165,7 @@ class NetworkFaultTest {
 
   private static void verifyClientPartition(AgentFixture agent, long faultId, Link link)
       throws IOException {
-    agent.applyFault(faultId, new Fault.Partition(List.of(link)));
+    agent.applyFault(faultId, createPartition(List.of(link)));
     assertThat(agent.isAnswering("n1")).isFalse();
     agent.connectNodes("n3", "n1", "during" + faultId);
     agent.healFault(faultId);
@@ -174,12 +177,12 @@ class NetworkFaultTest {
   void packetLossFailsSomeExchangesAndKernelEndsItWhileTheAgentIsDead(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
-      agent.applyFault(1, new Fault.PacketLoss(List.of(CLIENTS_TO_N1), 0.3));
+      agent.applyFault(1, createPacketLoss(List.of(CLIENTS_TO_N1), 30));
       waitUntil("an exchange fails", () -> !agent.isAnswering("n1"));
       agent.awaitNode("n1");
       agent.healFault(1);
 
-      agent.applyFault(2, new Fault.PacketLoss(List.of(CLIENTS_TO_N1), 1), Duration.ofSeconds(3));
+      agent.applyFault(2, createPacketLoss(List.of(CLIENTS_TO_N1), 100), Duration.ofSeconds(3));
       agent.killAgent();
       agent.awaitNode("n1");
     }
@@ -190,12 +193,11 @@ class NetworkFaultTest {
   void packetLossWithoutNftNamesThePackageToInstall(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
-      assertThat(agent.call(new AgentRequest.Describe()).missingCapabilities())
-          .containsKey(Capability.PACKET_LOSS)
-          .doesNotContainKey(Capability.PARTITION);
+      assertThat(agent.call(new AgentRequest.Describe()).missingRequirements())
+          .containsKey(FaultTypes.PACKET_LOSS.getName())
+          .doesNotContainKey(FaultTypes.PARTITION.getName());
       var request =
-          new AgentRequest.ApplyFault(
-              1, new Fault.PacketLoss(List.of(CLIENTS_TO_N1), 0.3), LONG_LEASE);
+          new AgentRequest.ApplyFault(1, createPacketLoss(List.of(CLIENTS_TO_N1), 30), LONG_LEASE);
       assertThat(agent.expectState(request, FaultStatus.State.NO_EFFECT).detail())
           .contains("nftables");
     }
@@ -207,7 +209,7 @@ class NetworkFaultTest {
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
       agent.startRecorderAndWorker();
-      agent.applyFault(1, new Fault.RecorderPartition(List.of("w1")));
+      agent.applyFault(1, new Fault.RecorderPartition("partition", Map.of(), List.of("w1")));
       agent.call(new AgentRequest.SendToWorker("w1", new WorkerRequest.Start(0)));
       waitUntil("the worker reports", () -> agent.listWorkerStatuses().size() >= 2);
       assertThat(agent.listWorkerStatuses()).allMatch(status -> status.recordedCount() == 0);
@@ -230,7 +232,7 @@ class NetworkFaultTest {
     try (AgentFixture agent = startCluster(environment, directory, 2)) {
       agent.queryNode("n1", "bind-udp");
       agent.queryNode("n2", "bind-udp");
-      agent.applyFault(1, new Fault.Partition(List.of(N1_TO_N2)));
+      agent.applyFault(1, createPartition(List.of(N1_TO_N2)));
       sendDatagrams(agent, "n1", "n2", 10);
       sendDatagrams(agent, "n2", "n1", 1);
       waitUntil("n1 hears n2", () -> agent.queryNode("n1", "count-udp") == 1);
@@ -256,7 +258,7 @@ class NetworkFaultTest {
       Node sender = agent.getNode("n1");
       Node receiver = agent.getNode("n2");
       try (var socket = new DatagramSocket(new InetSocketAddress(sender.host(), sender.port()))) {
-        agent.applyFault(1, new Fault.PacketLoss(List.of(N1_TO_N2), 1));
+        agent.applyFault(1, createPacketLoss(List.of(N1_TO_N2), 100));
         sendDatagrams(agent, "n2", "n1", 1);
         socket.send(
             new DatagramPacket(
@@ -271,7 +273,7 @@ class NetworkFaultTest {
   void reloadOfTheFirewallInterruptsAPartitionAndSparesTheNext(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 2)) {
-      Fault partition = new Fault.Partition(List.of(N1_TO_N2));
+      Fault partition = createPartition(List.of(N1_TO_N2));
       agent.applyFault(1, partition);
 
       // The test has a network namespace of its own.
@@ -301,7 +303,7 @@ class NetworkFaultTest {
       listener.bind(new InetSocketAddress(node.host(), node.port()));
       try (var client = new Socket(node.host(), node.port());
           Socket server = listener.accept()) {
-        agent.applyFault(1, new Fault.Partition(List.of(CLIENTS_TO_N1, CLIENTS_TO_N1.reverse())));
+        agent.applyFault(1, createPartition(List.of(CLIENTS_TO_N1, CLIENTS_TO_N1.reverse())));
 
         client.shutdownOutput();
 

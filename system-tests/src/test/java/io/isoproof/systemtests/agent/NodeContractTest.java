@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessSet;
@@ -89,13 +90,13 @@ class NodeContractTest {
         Files.createFile(node.resolveFile("late"));
         List<ProcessEntry> members = List.of(server, node.awaitProcess("daemon.pid"));
 
-        agent.applyFault(++faultId, new Fault.Pause(List.of(node.name())));
+        agent.applyFault(++faultId, new Fault.ProcessFault(FaultTypes.PAUSE, List.of(node.name())));
         assertThat(members).allMatch(ProcessEntry::isSuspended);
         assertThat(monitor.isSuspended()).isFalse();
         agent.healFault(faultId);
         assertThat(members).noneMatch(ProcessEntry::isSuspended);
 
-        agent.applyFault(++faultId, new Fault.Crash(List.of(node.name())));
+        agent.applyFault(++faultId, new Fault.ProcessFault(FaultTypes.CRASH, List.of(node.name())));
         assertThat(members).noneMatch(ProcessEntry::isAlive);
         assertThat(node.listExits()).isEmpty();
         waitUntil("the monitor has exited", () -> !monitor.isAlive());
@@ -110,12 +111,12 @@ class NodeContractTest {
     try (AgentFixture agent = openRun(environment, directory, 1, Map.of())) {
       ScriptedNode node = new ScriptedNode(agent, "n1").setCommand("start", "SERVER");
       node.startReadyNode();
-      agent.applyFault(1, new Fault.Crash(N1));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, N1));
       List<Long> earlierPids = listDescendants().map(ProcessEntry::pid).toList();
       agent.healFault(1);
       assertThat(node.awaitProcess("server.pid").parentPid()).isIn(earlierPids);
 
-      agent.applyFault(2, new Fault.Crash(N1));
+      agent.applyFault(2, new Fault.ProcessFault(FaultTypes.CRASH, N1));
       agent.call(new AgentRequest.EndRun(false, false));
       assertThat(listDescendants().flatMap(process -> process.readArguments().stream()))
           .doesNotContain("n1.exits");
@@ -208,12 +209,12 @@ class NodeContractTest {
       ScriptedNode node =
           new ScriptedNode(agent, "n1").setServiceCommand("(sleep 1; exec SERVER) &");
       node.setCommand("stop", "kill $(cat server.pid)").startReadyNode();
-      agent.applyFault(1, new Fault.Crash(N1));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, N1));
       Files.writeString(node.resolveFile("server.pid"), reusedId);
       agent.healFault(1);
       assertThat(agent.getProcess("n1").pid()).isNotEqualTo(unrelatedProcess.pid());
 
-      agent.applyFault(2, new Fault.Crash(N1));
+      agent.applyFault(2, new Fault.ProcessFault(FaultTypes.CRASH, N1));
       Files.writeString(node.resolveFile("server.pid"), reusedId);
       node.stopNode();
       node.setCommand("start", "exit 1");
@@ -437,7 +438,7 @@ class NodeContractTest {
       var request = new AgentRequest.StartNode("n1");
       startUnderManager(node, request);
       agent.call(request);
-      agent.applyFault(1, new Fault.Restart(N1));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.RESTART, N1));
       node.setCommand("pid", "false");
       ProcessEntry server = startUnderManager(node, new AgentRequest.HealFault(1));
       try {
@@ -460,7 +461,7 @@ class NodeContractTest {
       ScriptedNode node = new ScriptedNode(agent, "n1").setServiceCommand("SERVER &");
       node.setCommand("wipe", DAEMON).startReadyNode();
       ProcessEntry daemon = node.awaitProcess("daemon.pid");
-      agent.applyFault(1, new Fault.Crash(N1));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, N1));
       assertThat(daemon.isAlive()).isTrue();
 
       agent.call(new AgentRequest.EndRun(false, false));

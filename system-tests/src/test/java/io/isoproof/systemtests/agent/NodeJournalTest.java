@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessEntry;
@@ -96,7 +97,7 @@ class NodeJournalTest {
     try (AgentFixture agent = new AgentFixture(environment, directory, Map.of())) {
       agent.startRun(RUN_ID, 1, Map.of("style", "service"));
       agent.markReady("n1");
-      agent.applyFault(1, new Fault.Crash(N1));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, N1));
       Files.createFile(agent.resolveRunFile("fail"));
       for (boolean killsServer : List.of(false, true)) {
         Path holdFile = Files.createFile(agent.resolveRunFile("hold"));
@@ -124,7 +125,7 @@ class NodeJournalTest {
     try (AgentFixture agent = new AgentFixture(environment, directory, Map.of())) {
       agent.startRun(RUN_ID, 1, Map.of("style", "service"));
       agent.markReady("n1");
-      agent.applyFault(1, new Fault.Crash(N1));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, N1));
       Files.createFile(agent.resolveRunFile("retry"));
       Path holdFile = Files.createFile(agent.resolveRunFile("hold"));
       var heal = new FutureTask<>(() -> agent.call(new AgentRequest.HealFault(1)));
@@ -150,7 +151,7 @@ class NodeJournalTest {
     try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
       agent.startRun(RUN_ID, 1, Map.of());
       agent.queryNode("n1", "shutdown-code 1");
-      agent.applyFault(1, new Fault.Restart(N1));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.RESTART, N1));
 
       ProcessEvent failure = agent.listExits("n1").getFirst();
       assertThat(failure.kind()).isEqualTo(Kind.STOP_FAILED);
@@ -166,7 +167,8 @@ class NodeJournalTest {
     try (AgentFixture agent =
         startWithWrapper(environment, directory, "trap '' TERM; exec SERVER")) {
       agent.startRun(RUN_ID, 1, Map.of("stop-seconds", "1"));
-      assertThat(agent.applyFault(1, new Fault.Restart(N1)).detail()).contains("within 1.0 s");
+      assertThat(agent.applyFault(1, new Fault.ProcessFault(FaultTypes.RESTART, N1)).detail())
+          .contains("within 1.0 s");
       assertThat(agent.listExits("n1"))
           .extracting(ProcessEvent::kind)
           .containsExactly(Kind.STOP_TIMED_OUT);
@@ -194,7 +196,7 @@ class NodeJournalTest {
       throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
       agent.markReady("n1");
-      agent.applyFault(1, new Fault.Crash(N1));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, N1));
       Path nodeDirectory = agent.resolveRunFile("nodes/n1");
       DurableFiles.deleteRecursively(nodeDirectory);
       Files.createFile(Files.createDirectory(nodeDirectory).resolve(".isoproof-run0"));
@@ -232,7 +234,7 @@ class NodeJournalTest {
       throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
       Files.delete(agent.resolveRunFile("agents/n1/processes/n1.exits"));
-      agent.applyFault(1, new Fault.Restart(N1));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.RESTART, N1));
       assertThat(agent.listExits("n1"))
           .extracting(ProcessEvent::kind)
           .containsExactly(Kind.STOP_UNOBSERVED);

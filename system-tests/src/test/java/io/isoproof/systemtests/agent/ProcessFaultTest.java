@@ -4,11 +4,13 @@ import static io.isoproof.systemtests.agent.AgentFixture.LONG_LEASE;
 import static io.isoproof.systemtests.agent.AgentFixture.RUN_ID;
 import static io.isoproof.systemtests.agent.AgentFixture.startCluster;
 import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
+import static io.isoproof.systemtests.agent.TestFaults.createClockOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessSet;
 import io.isoproof.agent.process.ClockLibrary;
@@ -53,14 +55,14 @@ class ProcessFaultTest {
 
   private static void verifyProcessFaults(AgentFixture agent) throws IOException {
     List<ProcessEntry> tree = agent.listTree("n1");
-    agent.applyFault(1, new Fault.Pause(List.of("n1")));
+    agent.applyFault(1, new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n1")));
     assertThat(tree).hasSize(3).allMatch(ProcessEntry::isSuspended);
     assertThat(agent.isAnswering("n1")).isFalse();
     agent.healFault(1);
     assertThat(tree).noneMatch(ProcessEntry::isSuspended);
     agent.awaitNode("n1");
 
-    agent.applyFault(2, new Fault.Crash(List.of("n1")));
+    agent.applyFault(2, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")));
     assertThat(tree).noneMatch(ProcessEntry::isAlive);
     assertThat(agent.call(new AgentRequest.StartNode("n1")).state())
         .isEqualTo(ProcessStatus.State.DOWN);
@@ -69,7 +71,7 @@ class ProcessFaultTest {
     assertThat(agent.resolveRunFile("logs/n1.log")).content().doesNotContain("clean shutdown");
 
     tree = agent.listTree("n1");
-    agent.applyFault(3, new Fault.Restart(List.of("n1")));
+    agent.applyFault(3, new Fault.ProcessFault(FaultTypes.RESTART, List.of("n1")));
     assertThat(tree).noneMatch(ProcessEntry::isAlive);
     assertThat(agent.resolveRunFile("logs/n1.log")).content().contains("clean shutdown");
     agent.healFault(3);
@@ -83,16 +85,16 @@ class ProcessFaultTest {
   void faultsWithoutEffectAndStuckFaultsAreReportedAsSuch(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
-      Fault pause = new Fault.Pause(List.of("n1"));
+      Fault pause = new Fault.ProcessFault(FaultTypes.PAUSE, List.of("n1"));
       agent.applyFault(1, pause);
       agent.applyFault(2, pause);
       agent.healFault(1);
       assertThat(agent.listTree("n1")).allMatch(ProcessEntry::isSuspended);
-      Fault unknownTarget = new Fault.Crash(List.of("n9"));
+      Fault unknownTarget = new Fault.ProcessFault(FaultTypes.CRASH, List.of("n9"));
       agent.expectState(
           new AgentRequest.ApplyFault(3, unknownTarget, LONG_LEASE), FaultStatus.State.NO_EFFECT);
 
-      agent.applyFault(4, new Fault.Crash(List.of("n1")));
+      agent.applyFault(4, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")));
       agent.healFault(2);
       Path corruption = Files.createFile(agent.resolveRunFile("nodes/n1/corrupt"));
       FaultStatus stuck = agent.expectState(new AgentRequest.HealFault(4), FaultStatus.State.STUCK);
@@ -125,14 +127,14 @@ class ProcessFaultTest {
   void clockOffsetShiftsOneNodeUntilItIsHealed(Environment environment, @TempDir Path directory)
       throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 2)) {
-      agent.applyFault(1, new Fault.ClockOffset(List.of("n1"), -90_500));
+      agent.applyFault(1, createClockOffset(List.of("n1"), -90_500));
       waitUntil("the clock is behind", () -> hasClockOffset(agent, "n1", -90_500));
       assertThat(hasClockOffset(agent, "n2", 0)).isTrue();
       agent.healFault(1);
       waitUntil("the clock is restored", () -> hasClockOffset(agent, "n1", 0));
 
       long pid = agent.getProcess("n1").pid();
-      agent.applyFault(2, new Fault.Crash(List.of("n1")));
+      agent.applyFault(2, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")));
       agent.call(new AgentRequest.EndRun(false, false));
       assertThat(Path.of("/dev/shm/faketime_shm_" + pid)).doesNotExist();
     }
@@ -146,11 +148,7 @@ class ProcessFaultTest {
   }
 
   static boolean hasClockLibrary() {
-    try {
-      return !ClockLibrary.describeLibrary().isEmpty();
-    } catch (IOException _) {
-      return false;
-    }
+    return ClockLibrary.findProblem().isEmpty();
   }
 
   @ParameterizedTest
@@ -171,7 +169,7 @@ class ProcessFaultTest {
       throws Exception {
     try (var agent = new AgentFixture(environment, directory, Map.of())) {
       agent.startRun(AgentFixture.RUN_ID, 1, Map.of("style", "service"));
-      agent.applyFault(1, new Fault.Crash(List.of("n1")));
+      agent.applyFault(1, new Fault.ProcessFault(FaultTypes.CRASH, List.of("n1")));
       Path hold = Files.createFile(agent.resolveRunFile("hold"));
       try {
         agent.sendWithoutWaiting(new AgentRequest.HealFault(1));

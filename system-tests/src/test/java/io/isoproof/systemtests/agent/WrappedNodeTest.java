@@ -3,10 +3,13 @@ package io.isoproof.systemtests.agent;
 import static io.isoproof.systemtests.agent.AgentFixture.RUN_ID;
 import static io.isoproof.systemtests.agent.AgentFixture.startWithWrapper;
 import static io.isoproof.systemtests.agent.AgentFixture.waitUntil;
+import static io.isoproof.systemtests.agent.TestFaults.createClockOffset;
+import static io.isoproof.systemtests.agent.TestFaults.createPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.testsupport.Prerequisite;
@@ -71,7 +74,7 @@ class WrappedNodeTest {
         "group=$(sed -n 's/^0:://p' /proc/$PPID/cgroup); for root in /sys/fs/cgroup /sys/fs/cgroup/unified; do file=$root$group/cgroup.procs; test -e $file && echo $$ > $file; done; exec setpriv --regid=0 --clear-groups SERVER";
     try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
       agent.startRun(RUN_ID, 2, Map.of());
-      assertThat(agent.expectNoEffect(1, new Fault.Partition(List.of(new Link("n1", "n2")))))
+      assertThat(agent.expectNoEffect(1, createPartition(List.of(new Link("n1", "n2")))))
           .contains("its packets cannot be selected");
     }
   }
@@ -84,7 +87,7 @@ class WrappedNodeTest {
     try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
       agent.startRun(RUN_ID, 1, Map.of());
       agent.queryNode("n1", "shutdown-code 134");
-      assertThat(agent.applyFault(1, new Fault.Restart(N1)).detail())
+      assertThat(agent.applyFault(1, new Fault.ProcessFault(FaultTypes.RESTART, N1)).detail())
           .contains("crashed during its shutdown");
       assertThat(agent.listExits("n1").getLast().exitCode()).isEqualTo(134);
       agent.call(new AgentRequest.HealFault(1));
@@ -116,14 +119,14 @@ class WrappedNodeTest {
             name + " listens",
             () -> Files.exists(agent.resolveRunFile("nodes/" + name + "/ready")));
       }
-      agent.applyFault(1, new Fault.ClockOffset(N1, 5_000));
-      assertThat(agent.expectNoEffect(2, new Fault.ClockOffset(List.of("n2"), 5_000)))
+      agent.applyFault(1, createClockOffset(N1, 5_000));
+      assertThat(agent.expectNoEffect(2, createClockOffset(List.of("n2"), 5_000)))
           .contains("never read the wall clock");
-      assertThat(agent.expectNoEffect(3, new Fault.ClockOffset(List.of("n3"), 5_000)))
+      assertThat(agent.expectNoEffect(3, createClockOffset(List.of("n3"), 5_000)))
           .contains("Go program");
-      assertThat(agent.expectNoEffect(4, new Fault.ClockOffset(List.of("n4"), 5_000)))
+      assertThat(agent.expectNoEffect(4, createClockOffset(List.of("n4"), 5_000)))
           .contains("is not loaded");
-      assertThat(agent.expectNoEffect(5, new Fault.ClockOffset(List.of("n5"), 5_000)))
+      assertThat(agent.expectNoEffect(5, createClockOffset(List.of("n5"), 5_000)))
           .contains("another root directory");
     }
   }
@@ -157,7 +160,8 @@ class WrappedNodeTest {
     try (AgentFixture agent = startWithWrapper(environment, directory, wrapper)) {
       agent.startRun(RUN_ID, 1, Map.of());
 
-      assertThat(agent.applyFault(1, new Fault.Restart(N1)).detail()).contains("stopped cleanly");
+      assertThat(agent.applyFault(1, new Fault.ProcessFault(FaultTypes.RESTART, N1)).detail())
+          .contains("stopped cleanly");
       assertThat(agent.resolveRunFile("nodes/n1/saved")).exists();
     }
   }
@@ -170,7 +174,8 @@ class WrappedNodeTest {
         startWithWrapper(environment, directory, "(trap '' TERM; sleep 600) & exec SERVER")) {
       agent.startRun(RUN_ID, 1, Map.of("stop-seconds", "1"));
 
-      assertThat(agent.applyFault(1, new Fault.Restart(N1)).detail()).contains("was killed");
+      assertThat(agent.applyFault(1, new Fault.ProcessFault(FaultTypes.RESTART, N1)).detail())
+          .contains("was killed");
     }
   }
 
@@ -181,11 +186,13 @@ class WrappedNodeTest {
     try (AgentFixture agent = AgentFixture.startCluster(environment, directory, 1)) {
       agent.queryNode("n1", "shutdown-code-after-file 0");
       agent.sendWithoutWaiting(
-          new AgentRequest.ApplyFault(1, new Fault.Restart(N1), AgentFixture.LONG_LEASE));
+          new AgentRequest.ApplyFault(
+              1, new Fault.ProcessFault(FaultTypes.RESTART, N1), AgentFixture.LONG_LEASE));
       waitUntil(
           "the stop has begun", () -> Files.exists(agent.resolveRunFile("nodes/n1/stopping")));
       agent.sendWithoutWaiting(
-          new AgentRequest.ApplyFault(2, new Fault.Crash(N1), AgentFixture.LONG_LEASE));
+          new AgentRequest.ApplyFault(
+              2, new Fault.ProcessFault(FaultTypes.CRASH, N1), AgentFixture.LONG_LEASE));
       waitUntil(
           "the crash is logged",
           () -> Files.readString(agent.resolveRunFile("agents/n1/undo.jsonl")).contains("Crash"));
@@ -193,7 +200,8 @@ class WrappedNodeTest {
       Thread.sleep(3_000); // The stop is slow.
       Files.createFile(agent.resolveRunFile("nodes/n1/finish"));
 
-      assertThat(agent.expectNoEffect(2, new Fault.Crash(N1))).contains("it was stopping");
+      assertThat(agent.expectNoEffect(2, new Fault.ProcessFault(FaultTypes.CRASH, N1)))
+          .contains("it was stopping");
     }
   }
 }

@@ -1,6 +1,11 @@
-package io.isoproof.run.schedule;
+package io.isoproof.agent.fault;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.isoproof.api.FaultParameter;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Which links a partition cuts. */
 public enum PartitionShape {
@@ -16,6 +21,16 @@ public enum PartitionShape {
   ONE_WAY,
   /** Clients cannot reach the targets. Links between nodes stay up. */
   CLIENTS;
+
+  /** The parameter with which a fault on links selects them. */
+  public static final FaultParameter.Choice PARAMETER =
+      new FaultParameter.Choice("shape", Stream.of(values()).map(Object::toString).toList());
+
+  /** Returns the shape in a fault's {@code parameters}, if they have one. */
+  public static Optional<PartitionShape> findShape(Map<String, String> parameters) {
+    return Optional.ofNullable(parameters.get(PARAMETER.name()))
+        .map(value -> values()[PARAMETER.values().indexOf(value)]);
+  }
 
   /** Returns whether the shape divides its targets, instead of separating them from the rest. */
   public boolean dividesTargets() {
@@ -56,6 +71,6 @@ public enum PartitionShape {
   @JsonValue
   @Override
   public String toString() {
-    return Keywords.formatKeyword(this);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

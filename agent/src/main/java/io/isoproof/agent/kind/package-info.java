@@ -1,0 +1,5 @@
+/** The kinds of fault: one class for each. */
+@NullMarked
+package io.isoproof.agent.kind;
+
+import org.jspecify.annotations.NullMarked;

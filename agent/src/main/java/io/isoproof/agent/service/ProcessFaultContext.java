@@ -1,0 +1,74 @@
+package io.isoproof.agent.service;
+
+import io.isoproof.agent.fault.Fault.ProcessFault;
+import io.isoproof.api.FaultContext;
+import java.io.IOException;
+import java.util.Map;
+
+/** One step of a fault on one supervised process. Thread-safe. */
+public final class ProcessFaultContext implements FaultContext {
+  /** A change of the process's state, which returns the evidence. */
+  interface Transition {
+    String runTransition() throws IOException;
+  }
+
+  /** Decides whether a step may change the state of its process. */
+  interface TransitionGuard {
+    String guardTransition(Transition transition) throws IOException;
+  }
+
+  private final long faultId;
+  private final ProcessFault fault;
+  private final SupervisedProcess process;
+  private final TransitionGuard guard;
+  private final Runnable onInjected;
+
+  /** {@code onInjected} is run when the process is told to exit, before the wait for its exit. */
+  ProcessFaultContext(
+      long faultId,
+      ProcessFault fault,
+      SupervisedProcess process,
+      TransitionGuard guard,
+      Runnable onInjected) {
+    this.faultId = faultId;
+    this.fault = fault;
+    this.process = process;
+    this.guard = guard;
+    this.onInjected = onInjected;
+  }
+
+  /** Gives a built-in kind the mechanisms that the plugin API lacks. */
+  public static ProcessControl getControl(FaultContext context) {
+    return ((ProcessFaultContext) context).process.getControl();
+  }
+
+  @Override
+  public long getFaultId() {
+    return faultId;
+  }
+
+  @Override
+  public Map<String, String> getParameters() {
+    return fault.parameters();
+  }
+
+  @Override
+  public String killNode() throws IOException {
+    return guard.guardTransition(() -> process.applyCrash(faultId, onInjected));
+  }
+
+  @Override
+  public String stopNode() throws IOException {
+    return guard.guardTransition(() -> process.applyCleanStop(faultId, onInjected));
+  }
+
+  @Override
+  public String suspendNode() throws IOException {
+    return guard.guardTransition(() -> process.applyPause(faultId));
+  }
+
+  @Override
+  public void allowExits() throws IOException {
+    guard.guardTransition(() -> process.allowExits(faultId));
+  }
+}

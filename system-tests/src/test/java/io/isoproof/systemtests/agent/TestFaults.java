@@ -1,0 +1,25 @@
+package io.isoproof.systemtests.agent;
+
+import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.Link;
+import java.util.List;
+import java.util.Map;
+
+/** Creates the parts of faults with parameters, as a coordinator would send them. */
+final class TestFaults {
+  private TestFaults() {}
+
+  static Fault.LinkFault createPartition(List<Link> links) {
+    return new Fault.LinkFault("partition", Map.of(), links, Map.of());
+  }
+
+  static Fault createPacketLoss(List<Link> links, int lossPercent) {
+    return new Fault.LinkFault(
+        "packet-loss", Map.of("loss-percent", Integer.toString(lossPercent)), links, Map.of());
+  }
+
+  static Fault createClockOffset(List<String> nodes, long offsetMillis) {
+    return new Fault.ProcessFault(
+        "clock-offset", Map.of("offset", offsetMillis / 1000.0 + "s"), nodes);
+  }
+}
