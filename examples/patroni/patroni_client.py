@@ -71,10 +71,12 @@ class PatroniProgram:
         return node, connection
 
     def format_statement(self, text):
-        return sql.SQL(text).format(table=sql.Identifier("isoproof_" + self.run["runId"]))
+        table_name = "isoproof_" + self.run["runId"]
+        return sql.SQL(text).format(table=sql.Identifier(table_name), index=sql.Identifier(table_name + "_bucket"))
 
     def handle_initialize(self, request):
         self.run = request
+        return {"operations": ["key-range", "secondary-index", "pause"]}
 
     def handle_check_ready(self, request):
         with closing(self.connect_to_node(request["node"])) as connection:
@@ -85,7 +87,8 @@ class PatroniProgram:
     def handle_set_up(self, _request):
         with closing(self.connect_to_primary(timeout_seconds=10)[1]) as connection:
             execute_statement(connection, self.format_statement(
-                "CREATE TABLE IF NOT EXISTS {table} (key bigint PRIMARY KEY, elements bigint[] NOT NULL)"))
+                "CREATE TABLE IF NOT EXISTS {table} (key bigint PRIMARY KEY, elements bigint[] NOT NULL, bucket bigint);"
+                "CREATE INDEX IF NOT EXISTS {index} ON {table} (bucket, elements, key) WHERE bucket IS NOT NULL"))
 
     def handle_find_primaries(self, _request):
         return {"primaries": [node["name"] for node in self.list_primaries()]}
@@ -106,20 +109,31 @@ class PatroniProgram:
         if client := self.clients.pop(request["client"], None):
             client[1].close()
 
+    def select_rows(self, connection, condition, parameters):
+        return execute_statement(
+            connection, self.format_statement("SELECT key, elements FROM {table} WHERE " + condition), parameters)
+
     def execute_operations(self, connection, operations):
-        if all(kind == "read" for kind, _, _ in operations):
-            keys = [key for _, key, _ in operations]
-            lists = dict(execute_statement(
-                connection, self.format_statement("SELECT key, elements FROM {table} WHERE key = ANY (%s)"), [keys]))
+        if all(operation[0] == "read" for operation in operations):
+            keys = [operation[1] for operation in operations]
+            lists = dict(self.select_rows(connection, "key = ANY (%s)", [keys]))
             return [lists.get(key, []) for key in keys]
         reads = []
-        for kind, key, element in operations:
-            if kind == "read":
-                reads += self.execute_operations(connection, [(kind, key, element)])
-            else:
-                execute_statement(connection, self.format_statement(
-                    "INSERT INTO {table} AS t VALUES (%s, %s) "
-                    "ON CONFLICT (key) DO UPDATE SET elements = t.elements || excluded.elements"), [key, [element]])
+        for operation in operations:
+            match operation:
+                case ["read", *_]:
+                    reads += self.execute_operations(connection, [operation])
+                case ["key-range", first_key, last_key, *_]:
+                    reads.append(self.select_rows(connection, "key BETWEEN %s AND %s", [first_key, last_key]))
+                case ["secondary-index", _, _, bucket]:
+                    reads.append(self.select_rows(connection, "bucket = %s", [bucket]))
+                case ["pause", milliseconds, _]:
+                    time.sleep(milliseconds / 1000)
+                case ["append", key, element, *bucket]:
+                    execute_statement(connection, self.format_statement(
+                        "INSERT INTO {table} AS t VALUES (%s, %s, %s) "
+                        "ON CONFLICT (key) DO UPDATE SET elements = t.elements || excluded.elements"),
+                        [key, [element], bucket[0] if bucket else None])
         return reads
 
     def handle_execute(self, request):

@@ -13,6 +13,7 @@ for line in sys.stdin:
     reply = {"id": request["id"], "outcome": "ok", "primaries": ["n2"]}
     if request["type"] == "initialize":
         settings = request["settings"]
+        reply["operations"] = ["key-range", "secondary-index"]
     elif request["type"] == "open":
         reply["outcome"] = open_outcome
     elif request["type"] == "execute":

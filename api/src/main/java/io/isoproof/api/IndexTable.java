@@ -12,7 +12,9 @@ public final class IndexTable {
   /** The number of consecutive keys in a bucket. */
   public static final int BUCKET_SIZE = 4;
 
-  /** The limit for a list's string. A longer one must fail its transaction, and never be cut. */
+  /**
+   * A list's string may have this length. A longer one may fail its transaction, but is not cut.
+   */
   public static final int MAX_LIST_BYTES = 1_000;
 
   /** The table's lowest key, which begins a bucket. The next 500 million keys belong to it too. */

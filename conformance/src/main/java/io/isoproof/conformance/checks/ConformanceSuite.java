@@ -4,10 +4,12 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.conformance.proxy.FaultProxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
@@ -52,7 +54,16 @@ public record ConformanceSuite(
         List<Node> pinnedNodes = new ArrayList<>();
         PinnedReadCheck pinnedReads = new PinnedReadCheck(plugin, cluster, database, calls, lists);
         runCheck("pinned-reads", () -> pinnedReads.checkPinnedReads(pinnedNodes));
+        if (plugin.supportsPauses(cluster.options())) {
+          runCheck(
+              "pauses", () -> transactions.checkPause(calls.transactionTimeout().dividedBy(4)));
+        }
         if (runCheck("bulk-read", () -> transactions.checkBulkRead(calls, pinnedNodes))) {
+          Set<ReadPattern> patterns = plugin.getReadPatterns(cluster.options());
+          if (!patterns.isEmpty()) {
+            runCheck(
+                "queries", () -> new QueryCheck(lists, calls, patterns).checkQueries(pinnedNodes));
+          }
           runFaultChecks(lists);
         }
         runCheck("run-isolation", () -> lifecycle.checkRunIsolation(lists));

@@ -165,6 +165,7 @@ final class FaultChecks {
     Thread.sleep(calls.settleDelay());
     Iterator<List<Long>> contents =
         lists
+            .useScans()
             .readLists(
                 result.attempts().stream().flatMap(attempt -> attempt.keys().stream()).toList())
             .iterator();

@@ -2,6 +2,7 @@ package io.isoproof.conformance.checks;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.Database;
+import io.isoproof.api.ListScan;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
@@ -27,17 +29,23 @@ final class ListAccess {
 
   private final Database database;
   private final ClientFactory clientFactory;
+  private final boolean usesScans;
   private final List<Node> nodes;
   private final PluginCalls calls;
   private final AtomicInteger attemptCount = new AtomicInteger();
   private final AtomicLong lastKey = new AtomicLong();
 
   ListAccess(Database database, List<Node> nodes, PluginCalls calls) {
-    this(database, database::openClient, nodes, calls);
+    this(database, database::openClient, false, nodes, calls);
   }
 
   private ListAccess(
-      Database database, ClientFactory clientFactory, List<Node> nodes, PluginCalls calls) {
+      Database database,
+      ClientFactory clientFactory,
+      boolean usesScans,
+      List<Node> nodes,
+      PluginCalls calls) {
+    this.usesScans = usesScans;
     this.database = database;
     this.clientFactory = clientFactory;
     this.nodes = nodes;
@@ -49,8 +57,14 @@ final class ListAccess {
     return new ListAccess(
         database,
         (target, timeout) -> database.openPinnedClient(target, timeout).orElseThrow(),
+        usesScans,
         List.of(node),
         calls);
+  }
+
+  /** Returns an instance for reads only, which sends them to {@link Client#scanLists}. */
+  ListAccess useScans() {
+    return new ListAccess(database, clientFactory, true, nodes, calls);
   }
 
   /** Returns a key that no earlier call returned. */
@@ -69,7 +83,11 @@ final class ListAccess {
           Node node = nodes.get(attemptCount.getAndIncrement() % nodes.size());
           Transaction transaction = new Transaction(operationsOfKey.apply(allocateKey()), node);
           try (Client client = clientFactory.openClient(node, calls.transactionTimeout())) {
-            client.executeTransaction(transaction);
+            if (usesScans) {
+              client.scanLists(new ListScan(transaction));
+            } else {
+              client.executeTransaction(transaction);
+            }
           }
           return transaction.getOperations();
         });
@@ -125,10 +143,17 @@ final class ListAccess {
    * delay.
    */
   void requireLists(List<Long> keys, List<List<Long>> expected, String remedy) throws Exception {
-    List<List<Long>> actual = readLists(keys);
+    requireResults(() -> readLists(keys), keys, expected, remedy);
+  }
+
+  /** Like {@link #requireLists}, for the lists of {@code keys} that {@code reader} returns. */
+  void requireResults(
+      Callable<List<List<Long>>> reader, List<Long> keys, List<List<Long>> expected, String remedy)
+      throws Exception {
+    List<List<Long>> actual = reader.call();
     if (!actual.equals(expected)) {
       Thread.sleep(calls.settleDelay());
-      actual = readLists(keys);
+      actual = reader.call();
     }
     for (int index = 0; index < keys.size(); index++) {
       if (!actual.get(index).equals(expected.get(index))) {

@@ -3,6 +3,7 @@ package io.isoproof.conformance.checks;
 import io.isoproof.api.MicroOperation.Append;
 import io.isoproof.api.MicroOperation.Read;
 import io.isoproof.api.Node;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -17,6 +18,9 @@ record TransactionChecks(ListAccess lists) {
 
   /** Exceeds the usual page of 1,000 rows, and as text the usual limits up to 4,096 bytes. */
   private static final int LONG_LIST_LENGTH = 1_100;
+
+  private static final String LONG_LIST_REMEDY =
+      "Store and return the whole list, without a limit on its rows or its length.";
 
   String checkReadResults() throws Exception {
     lists.requireLists(
@@ -69,6 +73,21 @@ record TransactionChecks(ListAccess lists) {
     return "keys and elements keep 64 bits";
   }
 
+  /** Only the duration shows a pause, because a transaction without one is correct too. */
+  String checkPause(Duration pause) throws Exception {
+    long startNanos = System.nanoTime();
+    List<List<Long>> actual =
+        ListAccess.getReadResults(
+            lists.commitTransaction(key -> List.of(new Append(key, 1), new Read(key, pause))));
+    long elapsedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+    if (elapsedMillis < pause.toMillis() || !actual.equals(List.of(List.of(1L)))) {
+      throw new ContractViolationException(
+          "an append, a pause of %d ms and a read took %d ms and returned %s, expected [[1]]. Call pauseBefore before each operation, and keep the transaction open."
+              .formatted(pause.toMillis(), elapsedMillis, actual));
+    }
+    return "a transaction stays open for " + pause.toMillis() + " ms";
+  }
+
   /** Also reads through the pinned clients of {@code pinnedNodes}, as the final sweep does. */
   String checkBulkRead(PluginCalls calls, List<Node> pinnedNodes) throws Exception {
     List<Long> longList = LongStream.rangeClosed(1, LONG_LIST_LENGTH).boxed().toList();
@@ -79,13 +98,16 @@ record TransactionChecks(ListAccess lists) {
           .commitTransaction(_ -> createAppendsToNewKeys())
           .forEach(append -> keys.add(append.key()));
     }
-    requireBulkReads(lists, keys, longListKey, longList, "");
+    requireBulkReads(lists.useScans(), keys, longListKey, longList, "");
+    lists.requireLists(List.of(longListKey), List.of(longList), LONG_LIST_REMEDY);
     for (Node node : pinnedNodes) {
       String prefix = "This read was pinned to " + node.name() + ". ";
       // The node may be a replica that lags.
       calls.runWithRetries(
           calls.retryTimeout().multipliedBy(3),
-          () -> requireBulkReads(lists.pinToNode(node), keys, longListKey, longList, prefix));
+          () ->
+              requireBulkReads(
+                  lists.pinToNode(node).useScans(), keys, longListKey, longList, prefix));
     }
     return "one transaction reads %d keys, as in the final sweep, or a list of %d elements"
         .formatted(keys.size(), LONG_LIST_LENGTH);
@@ -109,11 +131,12 @@ record TransactionChecks(ListAccess lists) {
       expected.set(index, List.of());
     }
     reader.requireLists(keys, expected, remedy);
+    // One range query is no answer to keys that are far apart.
     reader.requireLists(
-        List.of(longListKey),
-        List.of(longList),
-        remedyPrefix
-            + "Store and return the whole list, without a limit on its rows or its length.");
+        List.of(writtenKeys.getFirst(), writtenKeys.getLast()),
+        List.of(List.of(writtenKeys.getFirst()), List.of(writtenKeys.getLast())),
+        remedy);
+    reader.requireLists(List.of(longListKey), List.of(longList), remedyPrefix + LONG_LIST_REMEDY);
   }
 
   /** Each element equals its key. */

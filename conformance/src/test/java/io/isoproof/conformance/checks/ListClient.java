@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.ListScan;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
+import io.isoproof.api.Query;
 import io.isoproof.api.Transaction;
 import java.io.BufferedReader;
 import java.io.EOFException;
@@ -61,7 +63,7 @@ final class ListClient implements Client {
   }
 
   @Override
-  public void executeTransaction(Transaction transaction) throws IOException {
+  public void executeTransaction(Transaction transaction) throws IOException, InterruptedException {
     try {
       sendTransaction(transaction);
     } catch (IOException e) {
@@ -80,7 +82,7 @@ final class ListClient implements Client {
     }
   }
 
-  private void sendTransaction(Transaction transaction) throws IOException {
+  private void sendTransaction(Transaction transaction) throws IOException, InterruptedException {
     if (defect == PluginDefect.SWALLOWED_TIMEOUT_OF_ONE_REQUEST
         && transaction.getOperations().stream().allMatch(MicroOperation.Append.class::isInstance)) {
       sendAsOneRequest(transaction);
@@ -89,7 +91,15 @@ final class ListClient implements Client {
     int readCount = 0;
     int rowCount = 0;
     for (MicroOperation operation : transaction.getOperations()) {
+      if (defect != PluginDefect.IGNORED_PAUSE) {
+        transaction.pauseBefore(operation);
+      }
       switch (operation) {
+        case MicroOperation.Read read when read.getQuery() != null -> {
+          if (read.getQuery().startsWith(read)) {
+            executeQuery(read.getQuery());
+          }
+        }
         case MicroOperation.Append(long key, long value) -> {
           sendCommand("append " + keyPrefix + key + " " + value);
           if (defect == PluginDefect.AUTO_COMMIT) {
@@ -108,6 +118,31 @@ final class ListClient implements Client {
     }
     if (defect != PluginDefect.NO_COMMIT) {
       sendCommit(transaction);
+    }
+  }
+
+  private void executeQuery(Query query) throws IOException {
+    long endKey =
+        switch (defect) {
+          case EXCLUSIVE_RANGE_END -> query.getLastKey();
+          case RANGE_BEYOND_LAST_KEY -> query.getLastKey() + 2;
+          default -> query.getLastKey() + 1;
+        };
+    for (long key = query.getFirstKey(); key < endKey; key++) {
+      MicroOperation.Read row = new MicroOperation.Read(key);
+      executeRead(row, 0);
+      if (row.getResult().length > 0 || defect == PluginDefect.MISSING_ROW_AS_EMPTY_ROW) {
+        query.addRow(key).setResult(row.getResult());
+      }
+    }
+    query.finishResult();
+  }
+
+  @Override
+  public void scanLists(ListScan scan) throws Exception {
+    Client.super.scanLists(scan);
+    if (defect == PluginDefect.SCAN_WITHOUT_LAST_KEY) {
+      scan.visitList(scan.getLastKey(), new long[0]);
     }
   }
 

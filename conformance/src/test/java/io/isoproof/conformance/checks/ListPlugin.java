@@ -5,16 +5,32 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
+import io.isoproof.api.ReadPattern;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** A plugin for {@link ListServer} that is correct except for one defect. */
 record ListPlugin(PluginDefect defect, Node serverNode) implements DatabasePlugin {
   @Override
   public String getName() {
     return "list";
+  }
+
+  /** The defects of elements would fail this check too, beside their own. */
+  @Override
+  public Set<ReadPattern> getReadPatterns(Map<String, String> options) {
+    return defect == PluginDefect.NONE || defect.failingChecks.equals("queries")
+        ? Set.of(ReadPattern.values())
+        : Set.of();
+  }
+
+  @Override
+  public boolean supportsPauses(Map<String, String> options) {
+    return defect == PluginDefect.NONE || defect == PluginDefect.IGNORED_PAUSE;
   }
 
   @Override
@@ -38,9 +54,11 @@ record ListPlugin(PluginDefect defect, Node serverNode) implements DatabasePlugi
       public Optional<Client> openPinnedClient(Node node, Duration timeout) throws IOException {
         return Optional.of(
             new ListClient(
-                defect == PluginDefect.PINNED_FIRST_PAGE_ONLY
-                    ? PluginDefect.FIRST_PAGE_ONLY
-                    : defect,
+                switch (defect) {
+                  case PINNED_FIRST_PAGE_ONLY -> PluginDefect.FIRST_PAGE_ONLY;
+                  case PINNED_EXCLUSIVE_RANGE_END -> PluginDefect.EXCLUSIVE_RANGE_END;
+                  default -> defect;
+                },
                 defect == PluginDefect.ROUTED_PINNED_READ ? serverNode : node,
                 timeout,
                 defect == PluginDefect.PINNED_READ_WITHOUT_DATA ? "empty:" : table + ":"));

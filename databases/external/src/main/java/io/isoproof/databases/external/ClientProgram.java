@@ -71,14 +71,17 @@ final class ClientProgram implements LineProcess.Listener {
 
   private JsonNode initializeProgram(Cluster cluster)
       throws ProgramException, IOException, InterruptedException {
-    return callProgram(
-        createRequest("initialize")
-            .put("version", PROTOCOL_VERSION)
-            .put("runId", cluster.runId())
-            .putPOJO("nodes", cluster.nodes())
-            .put("settings", cluster.getOption(ExternalPlugin.SETTINGS))
-            .put("password", cluster.options().get(ExternalPlugin.PASSWORD)),
-        ADMINISTRATION_TIMEOUT);
+    JsonNode reply =
+        callProgram(
+            createRequest("initialize")
+                .put("version", PROTOCOL_VERSION)
+                .put("runId", cluster.runId())
+                .putPOJO("nodes", cluster.nodes())
+                .put("settings", cluster.getOption(ExternalPlugin.SETTINGS))
+                .put("password", cluster.options().get(ExternalPlugin.PASSWORD)),
+            ADMINISTRATION_TIMEOUT);
+    ProgramFeatures.parseOptions(cluster.options()).requireConfirmation(reply);
+    return reply;
   }
 
   /**

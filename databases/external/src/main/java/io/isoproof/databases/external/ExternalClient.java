@@ -3,7 +3,6 @@ package io.isoproof.databases.external;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
@@ -13,7 +12,6 @@ import io.isoproof.api.Transaction;
 import io.isoproof.api.support.ErrorMessages;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +22,7 @@ final class ExternalClient implements Client {
   private final ClientProgram program;
   private final LongSupplier clientIdAllocator;
   private final List<Node> nodes;
+  private final OperationCodec codec;
   private final Duration timeout;
 
   /** Longer than the program's own timeout, and shorter than the delay of a worker's interrupt. */
@@ -41,12 +40,14 @@ final class ExternalClient implements Client {
       ClientProgram program,
       LongSupplier clientIdAllocator,
       List<Node> nodes,
+      OperationCodec codec,
       Duration timeout) {
     this.pool = pool;
     this.program = program;
     this.clientIdAllocator = clientIdAllocator;
     clientId = clientIdAllocator.getAsLong();
     this.nodes = nodes;
+    this.codec = codec;
     this.timeout = timeout;
     replyTimeout = timeout.multipliedBy(3).dividedBy(2);
   }
@@ -87,18 +88,8 @@ final class ExternalClient implements Client {
       reopenConnection();
     }
     ObjectNode request = createRequest("execute");
-    ArrayNode operations = request.putArray("operations");
-    List<MicroOperation.Read> reads = new ArrayList<>();
-    for (MicroOperation operation : transaction.getOperations()) {
-      switch (operation) {
-        case MicroOperation.Append(long key, long value) ->
-            operations.addArray().add("append").add(key).add(value);
-        case MicroOperation.Read read -> {
-          operations.addArray().add("read").add(read.key()).addNull();
-          reads.add(read);
-        }
-      }
-    }
+    List<MicroOperation.Read> reads =
+        codec.writeOperations(transaction, request.putArray("operations"));
     JsonNode reply = program.exchangeMessages(request, replyTimeout);
     connected = reply.path("connected").asBoolean(true);
     hasConflict = reply.path("conflict").booleanValue();
@@ -111,39 +102,7 @@ final class ExternalClient implements Client {
     if (reply.hasNonNull("transactionId")) {
       transaction.setDatabaseTransactionId(reply.path("transactionId").asText());
     }
-    setReadResults(reads, ClientProgram.requireSuccess(reply).path("reads"));
-  }
-
-  private static void setReadResults(List<MicroOperation.Read> reads, JsonNode results)
-      throws ProgramException {
-    if (results.size() != reads.size()) {
-      throw ProgramException.createMalformedReply(
-          "%d arrays in 'reads', but got %d".formatted(reads.size(), results.size()));
-    }
-    for (int index = 0; index < reads.size(); index++) {
-      setReadResult(reads.get(index), results.path(index));
-    }
-  }
-
-  private static void setReadResult(MicroOperation.Read read, JsonNode value)
-      throws ProgramException {
-    if (value.isNull() || value.isMissingNode()) {
-      // Some languages encode an empty list as null, so null is no evidence against the database.
-      throw ProgramException.createMalformedReply(
-          "an array for each read, but got " + value.getNodeType());
-    }
-    if (value.isArray()) {
-      read.parseResult(value.valueStream().toList(), ExternalClient::parseElement);
-    } else {
-      read.reportCorruption("the client program read " + value);
-    }
-  }
-
-  private static long parseElement(JsonNode element) {
-    if (!element.isIntegralNumber() || !element.canConvertToLong()) {
-      throw new NumberFormatException(element + " is not a 64-bit integer");
-    }
-    return element.longValue();
+    OperationCodec.setResults(reads, ClientProgram.requireSuccess(reply).path("reads"));
   }
 
   @Override

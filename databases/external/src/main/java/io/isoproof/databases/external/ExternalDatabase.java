@@ -21,6 +21,7 @@ final class ExternalDatabase implements Database {
   private final List<Node> nodes;
   private final boolean readsOnlyPrimaries;
   private final List<Node> unreadableNodes;
+  private final OperationCodec codec;
   private final ProgramPool pool;
   private final AtomicLong lastClientId = new AtomicLong();
 
@@ -32,6 +33,7 @@ final class ExternalDatabase implements Database {
         readsOnlyPrimaries
             ? List.of()
             : CommonOptions.getNodes(cluster, ExternalPlugin.UNREADABLE_NODES);
+    codec = new OperationCodec(ProgramFeatures.parseOptions(cluster.options()));
     pool = new ProgramPool(cluster);
   }
 
@@ -60,7 +62,7 @@ final class ExternalDatabase implements Database {
 
   private ExternalClient createClient(Duration timeout) throws IOException, InterruptedException {
     return new ExternalClient(
-        pool, pool.acquireProgram(), lastClientId::incrementAndGet, nodes, timeout);
+        pool, pool.acquireProgram(), lastClientId::incrementAndGet, nodes, codec, timeout);
   }
 
   @Override

@@ -357,6 +357,7 @@ class ExternalPluginTest {
   @CsvSource({
     "client-command, ' '",
     "workers-per-program, 0",
+    "operations, scan",
     "pid-command, ' '",
     "start-command, ' '",
     "stop-command, true"
@@ -365,6 +366,19 @@ class ExternalPluginTest {
     assertThatThrownBy(() -> openDatabase(Map.of(name, value)))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(name);
+  }
+
+  @Test
+  void programMustConfirmEachDeclaredOperation() throws Exception {
+    openDatabase(Map.of("operations", "key-range"));
+    assertThat(database.isReady(NODES.getFirst())).isTrue();
+    database.close();
+
+    openDatabase(Map.of("operations", "key-range, pause"));
+
+    assertThatThrownBy(() -> database.isReady(NODES.getFirst()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("lists [key-range, pause], but the reply's field 'operations' only");
   }
 
   private void openDatabase(String code) {
