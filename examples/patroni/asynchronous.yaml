@@ -11,6 +11,7 @@ database:
   options:
     client-command: >
       exec "${TEST_DIRECTORY}/run-installed.sh" /usr/bin/python3 "${TEST_DIRECTORY}/patroni_client.py"
+    operations: key-range, secondary-index, pause
     start-command: >
       exec "${TEST_DIRECTORY}/run-installed.sh" "${TEST_DIRECTORY}/start-node.sh" asynchronous
     supervisor: true

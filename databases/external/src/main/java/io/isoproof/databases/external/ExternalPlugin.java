@@ -6,6 +6,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.databases.common.CommonOptions;
 import java.time.Duration;
 import java.util.List;
@@ -49,6 +50,10 @@ public final class ExternalPlugin implements DatabasePlugin {
             WORKERS_PER_PROGRAM,
             "The most workers that share one process of the client program",
             "8"),
+        PluginOption.ofText(
+            ProgramFeatures.OPTION,
+            "The client program's further operations: key-range, secondary-index, pause",
+            null),
         PluginOption.ofText(SETTINGS, "Any text for the client program", ""),
         PluginOption.ofText(
             ExitRules.NORMAL_EXIT_CODES,
@@ -96,6 +101,16 @@ public final class ExternalPlugin implements DatabasePlugin {
         WIPE_COMMAND,
         LOG_FILES,
         VOLATILE_FILES);
+  }
+
+  @Override
+  public Set<ReadPattern> getReadPatterns(Map<String, String> options) {
+    return ProgramFeatures.parseOptions(options).getReadPatterns();
+  }
+
+  @Override
+  public boolean supportsPauses(Map<String, String> options) {
+    return ProgramFeatures.parseOptions(options).supportsPauses();
   }
 
   @Override
