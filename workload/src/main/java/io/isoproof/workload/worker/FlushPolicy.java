@@ -8,6 +8,11 @@ final class FlushPolicy {
   /** The time between batches that have only clock samples. */
   static final Duration CLOCK_SAMPLE_INTERVAL = Duration.ofMillis(500);
 
+  /**
+   * The sweep's reads of ranges wait for no batch, and the time to the verdict only for the last.
+   */
+  static final Duration SWEEP_INTERVAL = Duration.ofMillis(25);
+
   /** Further events wait for an acknowledgement, so overload does not raise the message rate. */
   static final int MAX_UNACKNOWLEDGED_BATCH_COUNT = 4;
 

@@ -10,6 +10,7 @@ import io.isoproof.workload.generator.KeyLayout;
 import io.isoproof.workload.generator.SweepShare;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -80,10 +81,10 @@ record KeyChunks(KeyLayout layout, int chunkSize, @Nullable ExpectedDigests dige
     if (digest == null) {
       return new Chunk(keys, List.of(range), null);
     }
-    return new Chunk(
-        LongArrayList.toList(keys.longStream().filter(digest::includesKey)),
-        List.of(range),
-        new ExpectedDigests(batchCounts, List.of(digest)));
+    if (!digest.excludedKeys().isEmpty()) {
+      keys.removeAll(new LongOpenHashSet(digest.excludedKeys()));
+    }
+    return new Chunk(keys, List.of(range), new ExpectedDigests(batchCounts, List.of(digest)));
   }
 
   private Stream<List<Long>> splitKeys(Stream<Long> keys) {

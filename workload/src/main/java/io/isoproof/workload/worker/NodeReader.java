@@ -27,6 +27,7 @@ final class NodeReader {
   private final WorkerContext context;
   private final Session session;
   private final Target target;
+  private final RangeInvocations rangeInvocations;
   private final int keyCountLimit;
   private final BooleanSupplier isCancelled;
   private int maxKeyCount;
@@ -140,11 +141,13 @@ final class NodeReader {
       WorkerContext context,
       Session session,
       Target target,
+      RangeInvocations rangeInvocations,
       int keyCountLimit,
       BooleanSupplier isCancelled) {
     this.context = context;
     this.session = session;
     this.target = target;
+    this.rangeInvocations = rangeInvocations;
     this.keyCountLimit = keyCountLimit;
     this.isCancelled = isCancelled;
     maxKeyCount = keyCountLimit;
@@ -178,7 +181,11 @@ final class NodeReader {
         ExpectedDigests expected = chunk.digests();
         if (expected != null && !next.keys.isEmpty()) {
           next.digest =
-              new PendingDigest(context, expected.digests().getFirst(), expected.batchCounts());
+              new PendingDigest(
+                  context,
+                  expected.digests().getFirst(),
+                  expected.batchCounts(),
+                  rangeInvocations.takeInvocation());
         }
         return next;
       }

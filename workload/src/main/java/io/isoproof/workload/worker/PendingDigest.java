@@ -2,7 +2,6 @@ package io.isoproof.workload.worker;
 
 import io.isoproof.api.MicroOperation;
 import io.isoproof.history.Outcome;
-import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.history.digest.ListDigest;
@@ -34,14 +33,16 @@ final class PendingDigest {
 
   private record HeldRead(Invocation invocation, Completion completion) {}
 
-  /** Returns once the range's invocation is recorded. */
-  PendingDigest(WorkerContext context, ListDigest expected, Map<Integer, Long> batchCounts)
-      throws InterruptedException {
+  /** Takes over {@code rangeInvocation}, which is recorded and has no micro-operations. */
+  PendingDigest(
+      WorkerContext context,
+      ListDigest expected,
+      Map<Integer, Long> batchCounts,
+      Invocation rangeInvocation) {
     this.context = context;
     this.expected = expected;
     this.batchCounts = batchCounts;
-    rangeInvocation = context.log.addInvocation(List.of(), SweepKind.PINNED);
-    context.log.awaitRecorded(rangeInvocation);
+    this.rangeInvocation = rangeInvocation;
   }
 
   /** Returns false once the range's reads are recorded as lists, as its later ones must be. */

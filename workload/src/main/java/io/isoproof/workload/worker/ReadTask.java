@@ -19,7 +19,7 @@ import java.util.function.BooleanSupplier;
 final class ReadTask {
   private static final int MAX_CHUNK_KEY_COUNT = 1_000;
   private static final int MAX_CHUNK_ELEMENT_COUNT = 32_000;
-  private static final int RUN_WIDE_SESSION_COUNT = 64;
+  private static final int SESSIONS_PER_CLUSTER = 64;
 
   private ReadTask() {}
 
@@ -47,12 +47,16 @@ final class ReadTask {
         Collections.nCopies(sessionsPerNode, targets.values()).stream()
             .flatMap(Collection::stream)
             .iterator();
+    RangeInvocations rangeInvocations = new RangeInvocations(context.log, request);
     SessionThreads.runSessions(
         context,
         sessionsPerNode * targets.size(),
         isCancelled,
         session ->
-            new NodeReader(context, session, assignments.next(), chunkSize, isCancelled)::readKeys);
+            new NodeReader(
+                    context, session, assignments.next(), rangeInvocations, chunkSize, isCancelled)
+                ::readKeys);
+    rangeInvocations.cancelUnused();
     return TaskResult.ofReads(
         request.taskId(),
         reads.stream()
@@ -63,7 +67,9 @@ final class ReadTask {
 
   private static int countSessions(WorkerParameters parameters) {
     return Math.clamp(
-        (long) RUN_WIDE_SESSION_COUNT * parameters.workerCount() / parameters.totalWorkerCount(),
+        (long) SESSIONS_PER_CLUSTER
+            * parameters.workerCount()
+            / parameters.clusterShare().workerCount(),
         1,
         parameters.workerCount());
   }

@@ -2,6 +2,7 @@ package io.isoproof.workload.worker;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.ListScan;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
@@ -221,7 +222,12 @@ final class Session {
       outcome =
           guard.callWithTimeout(
               () -> {
-                openClient.executeTransaction(transaction);
+                if (invocation.sweepKind == SweepKind.PINNED
+                    || invocation.sweepKind == SweepKind.ROUTED) {
+                  openClient.scanLists(new ListScan(transaction));
+                } else {
+                  openClient.executeTransaction(transaction);
+                }
                 return Outcome.OK;
               });
     } catch (Exception e) {

@@ -69,7 +69,7 @@ public final class WorkerProcess implements AutoCloseable {
             termination::completeExceptionally);
     context = new WorkerContext(configuration, plugin, clock, log);
     Thread.ofPlatform().name("driver").daemon().start(this::loadDriver);
-    timer.schedulePeriodically(log::flushOperations, log::getFlushIntervalNanos);
+    timer.schedulePeriodically(log::flushOperations, this::getFlushIntervalNanos);
     timer.schedulePeriodically(log::flushClockSamples, FlushPolicy.CLOCK_SAMPLE_INTERVAL);
     timer.schedulePeriodically(context.watchdog::interruptOverdueCalls, MAINTENANCE_INTERVAL);
     timer.schedulePeriodically(this::recordCounts, Duration.ofMillis(WorkerCounts.INTERVAL_MILLIS));
@@ -114,6 +114,12 @@ public final class WorkerProcess implements AutoCloseable {
     return configuration.createRelayPlan().usesRelays()
         ? majoritySize
         : configuration.recorders().addresses().size();
+  }
+
+  private long getFlushIntervalNanos() {
+    return Math.max(
+        context.log.getFlushIntervalNanos(),
+        tasks.getPhase() == WorkerStatus.Phase.SWEEPING ? FlushPolicy.SWEEP_INTERVAL.toNanos() : 0);
   }
 
   private void loadDriver() {

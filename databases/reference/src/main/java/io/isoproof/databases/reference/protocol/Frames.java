@@ -34,8 +34,8 @@ public final class Frames {
   public static final byte EXECUTE = 2;
 
   /**
-   * Request type. The body is one read-only transaction, which any node answers from the entries
-   * that it has applied.
+   * Request type. The body has keys, and any node replies with their lists from the entries that it
+   * has applied. {@link ScanCodec} encodes both.
    */
   public static final byte READ_APPLIED = 3;
 

@@ -72,30 +72,31 @@ public final class TransactionCodec {
   /** Decodes from an array, because a buffer checks its bounds and its references for each byte. */
   private static long[] readList(ByteBuf input) {
     byte[] bytes = ByteBufUtil.getBytes(input.readSlice(Varints.readInt(input)));
-    int elementCount = 0;
-    for (byte nextByte : bytes) {
-      elementCount += ~nextByte >>> 31;
-    }
-    long[] elements = new long[elementCount];
-    int index = 0;
+    return decodeElements(bytes, 0, bytes.length, new long[bytes.length]);
+  }
+
+  /**
+   * Returns the list in {@code bytes} from {@code start} to {@code end}. No branch depends on an
+   * element's length, which the processor cannot predict.
+   *
+   * @param scratch has at least one element for each of those bytes
+   */
+  static long[] decodeElements(byte[] bytes, int start, int end, long[] scratch) {
+    int count = 0;
     int shift = 0;
     long value = 0;
-    for (byte nextByte : bytes) {
-      value |= (nextByte & 0x7FL) << shift;
-      shift += 7;
-      if (nextByte >= 0) {
-        elements[index++] = value;
-        shift = 0;
-        value = 0;
-      } else if (shift >= Long.SIZE) {
-        break;
-      }
+    for (int offset = start; offset < end && shift < Long.SIZE; offset++) {
+      int continuationMask = bytes[offset] >> 7;
+      value |= (bytes[offset] & 0x7FL) << shift;
+      scratch[count] = value;
+      count += 1 + continuationMask;
+      value &= continuationMask;
+      shift = (shift + 7) & continuationMask;
     }
     if (shift > 0) {
       // A node sends its stored bytes unparsed, so a truncated or overlong varint is corrupt data.
-      elements = Arrays.copyOf(elements, index + 1);
-      elements[index] = MicroOperation.Read.CORRUPT_ELEMENT;
+      scratch[count++] = MicroOperation.Read.CORRUPT_ELEMENT;
     }
-    return elements;
+    return Arrays.copyOf(scratch, count);
   }
 }

@@ -1,10 +1,9 @@
 package io.isoproof.databases.reference.server;
 
 import io.isoproof.api.Cluster;
-import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
-import io.isoproof.databases.reference.protocol.TransactionCodec;
+import io.isoproof.databases.reference.protocol.ScanCodec;
 import io.isoproof.databases.reference.replication.Replica;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
 import io.netty.buffer.ByteBuf;
@@ -14,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,17 +121,15 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     if (!replica.isCaughtUp()) {
       throw new IllegalStateException("This node has not caught up since its start");
     }
-    long[] keys =
-        TransactionCodec.readOperations(request).stream().mapToLong(MicroOperation::key).toArray();
-    ByteBuf reply = Frames.createFrame(context.channel(), requestId, Frames.OK);
-    engine
-        .readAppliedState(keys, reply)
+    long[] keys = ScanCodec.readKeys(request);
+    CompletableFuture.supplyAsync(() -> ScanCodec.encodeLists(engine.readAppliedLists(keys)))
         .whenComplete(
-            (_, error) -> {
+            (lists, error) -> {
               if (error == null) {
-                context.channel().writeAndFlush(reply);
+                Channel channel = context.channel();
+                channel.writeAndFlush(
+                    Frames.createFrame(channel, requestId, Frames.OK).writeBytes(lists));
               } else {
-                reply.release();
                 exceptionCaught(context, error);
               }
             });

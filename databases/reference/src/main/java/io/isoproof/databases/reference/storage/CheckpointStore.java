@@ -1,6 +1,5 @@
 package io.isoproof.databases.reference.storage;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -12,7 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
@@ -31,20 +30,16 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * Every document as of one log position, in RocksDB. A record's value is the index of the
- * checkpoint that wrote it, then the encoded elements. One more record holds the position, and
- * changes atomically with the documents.
+ * Every document as of one log position, in RocksDB. Each record is a {@link DocumentPage}. One
+ * more record holds the position, and changes atomically with the documents.
  *
  * <p>Any thread may read. Only the checkpoint thread writes.
  */
 public final class CheckpointStore implements AutoCloseable {
-  /** Shorter than a document's key, so the two cannot collide. */
+  /** Shorter than a page's key, so the two cannot collide. */
   private static final byte[] POSITION_KEY = {0};
 
   private static final byte[] END_OF_RECORDS = {};
-
-  /** A seek cannot use the Bloom filters, so fewer consecutive keys are read one by one. */
-  private static final int MIN_SCAN_KEY_COUNT = 3;
 
   private final Path importFile;
   private final Options options;
@@ -84,60 +79,38 @@ public final class CheckpointStore implements AutoCloseable {
   }
 
   ByteBuffer readElements(long key) {
-    try {
-      return decodeElements(database.get(readOptions, encodeLong(key)));
-    } catch (RocksDBException e) {
-      throw new UncheckedIOException(new IOException("Cannot read key " + key, e));
+    return readPage(DocumentPage.findPageNumber(key)).getElements(key);
+  }
+
+  /** Returns the elements of each of {@code keys}. Neighboring keys share the read of a page. */
+  ByteBuffer[] readElements(long[] keys) {
+    ByteBuffer[] elements = new ByteBuffer[keys.length];
+    for (int index = 0; index < keys.length; ) {
+      long pageNumber = DocumentPage.findPageNumber(keys[index]);
+      DocumentPage page = readPage(pageNumber);
+      for (;
+          index < keys.length && DocumentPage.findPageNumber(keys[index]) == pageNumber;
+          index++) {
+        elements[index] = page.getElements(keys[index]);
+      }
     }
+    return elements;
   }
 
   PrefetchedDocuments prefetchDocuments(long[] keys) {
-    PrefetchedDocuments documents =
-        new PrefetchedDocuments(position, new Long2ObjectOpenHashMap<>(keys.length));
+    LogPosition startPosition = position;
     long[] sortedKeys = keys.clone();
     Arrays.sort(sortedKeys);
-    try (RocksIterator records = database.newIterator(readOptions)) {
-      for (int start = 0; start < sortedKeys.length; ) {
-        long firstKey = sortedKeys[start];
-        int keyCount = countConsecutiveKeys(sortedKeys, start);
-        // Negative keys follow the others in RocksDB's order, so a scan cannot cross zero.
-        if (keyCount >= MIN_SCAN_KEY_COUNT && firstKey >= 0) {
-          scanRange(records, firstKey, keyCount, documents.elements());
-          start += keyCount;
-        } else {
-          documents.elements().put(firstKey, readElements(firstKey));
-          start++;
-        }
-      }
-    }
-    return documents;
+    return new PrefetchedDocuments(
+        startPosition, new Long2ObjectOpenHashMap<>(sortedKeys, readElements(sortedKeys)));
   }
 
-  private static int countConsecutiveKeys(long[] sortedKeys, int start) {
-    int end = start + 1;
-    while (end < sortedKeys.length && sortedKeys[end] == sortedKeys[end - 1] + 1) {
-      end++;
-    }
-    return end - start;
-  }
-
-  private static void scanRange(
-      RocksIterator records, long firstKey, int keyCount, Long2ObjectMap<ByteBuffer> elements) {
-    records.seek(encodeLong(firstKey));
-    for (int offset = 0; offset < keyCount; offset++) {
-      long key = firstKey + offset;
-      byte[] value = null;
-      if (records.isValid() && ByteBuffer.wrap(records.key()).getLong() == key) {
-        value = records.value();
-        records.next();
-      }
-      elements.put(key, decodeElements(value));
-    }
+  private DocumentPage readPage(long pageNumber) {
     try {
-      records.status();
+      byte[] record = database.get(readOptions, encodeLong(pageNumber));
+      return record == null ? DocumentPage.EMPTY : new DocumentPage(record);
     } catch (RocksDBException e) {
-      throw new UncheckedIOException(
-          new IOException("Cannot read " + keyCount + " keys from key " + firstKey, e));
+      throw new UncheckedIOException(new IOException("Cannot read page " + pageNumber, e));
     }
   }
 
@@ -147,18 +120,29 @@ public final class CheckpointStore implements AutoCloseable {
     try (WriteBatch batch = new WriteBatch();
         WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
         FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
-      for (Map.Entry<Long, ByteBuffer> document : checkpoint.documents()) {
-        batch.put(encodeLong(document.getKey()), encodeValue(logIndex, document.getValue()));
+      for (var page : groupByPage(checkpoint.documents()).entrySet()) {
+        batch.put(
+            encodeLong(page.getKey()),
+            readPage(page.getKey()).replaceDocuments(logIndex, page.getValue()));
       }
       batch.put(
           POSITION_KEY,
-          encodeValue(logIndex, ByteBuffer.wrap(encodeLong(checkpoint.position().term()))));
+          ByteBuffer.allocate(2 * Long.BYTES)
+              .putLong(logIndex)
+              .putLong(checkpoint.position().term())
+              .array());
       database.write(writeOptions, batch);
       database.flush(flushOptions);
       position = checkpoint.position();
-    } catch (RocksDBException e) {
+    } catch (RocksDBException | UncheckedIOException e) {
       throw new IOException("Cannot write the checkpoint at log index " + logIndex, e);
     }
+  }
+
+  private static Map<Long, List<Map.Entry<Long, ByteBuffer>>> groupByPage(
+      List<Map.Entry<Long, ByteBuffer>> documents) {
+    return documents.stream()
+        .collect(Collectors.groupingBy(document -> DocumentPage.findPageNumber(document.getKey())));
   }
 
   /** Writes a consistent copy of the records that checkpoints after {@code baseIndex} wrote. */
@@ -215,19 +199,8 @@ public final class CheckpointStore implements AutoCloseable {
     return new LogPosition(fields.getLong(Long.BYTES), fields.getLong(0));
   }
 
-  private static ByteBuffer decodeElements(byte @Nullable [] value) {
-    return value == null ? ByteBuffer.allocate(0) : ByteBuffer.wrap(value).position(Long.BYTES);
-  }
-
   private static byte[] encodeLong(long value) {
     return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
-  }
-
-  private static byte[] encodeValue(long logIndex, ByteBuffer content) {
-    return ByteBuffer.allocate(Long.BYTES + content.remaining())
-        .putLong(logIndex)
-        .put(content.duplicate())
-        .array();
   }
 
   private static void writeBytes(DataOutputStream output, byte[] bytes) throws IOException {

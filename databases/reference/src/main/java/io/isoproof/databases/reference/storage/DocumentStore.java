@@ -1,5 +1,7 @@
 package io.isoproof.databases.reference.storage;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
@@ -45,7 +47,24 @@ public final class DocumentStore {
     return elements == null ? checkpoints.readElements(key) : elements.duplicate();
   }
 
-  /** Reads {@code keys} from disk. Unlike the other methods, this one needs no lock. */
+  /** Returns the applied version of each of {@code keys} that is in memory, by its index. */
+  public Int2ObjectMap<ByteBuffer> findRecentVersions(long[] keys) {
+    Int2ObjectMap<ByteBuffer> versions = new Int2ObjectOpenHashMap<>();
+    for (int index = 0; index < keys.length; index++) {
+      Document document = recentDocuments.get(keys[index]);
+      if (document != null) {
+        versions.put(index, document.getVersion(appliedPosition.index()));
+      }
+    }
+    return versions;
+  }
+
+  /** Returns the elements that the last checkpoint has for each of {@code keys}. Needs no lock. */
+  public ByteBuffer[] readCheckpointedVersions(long[] keys) {
+    return checkpoints.readElements(keys);
+  }
+
+  /** Reads {@code keys} from disk. Needs no lock. */
   public PrefetchedDocuments prefetchDocuments(long[] keys) {
     return checkpoints.prefetchDocuments(keys);
   }

@@ -9,6 +9,7 @@ import io.isoproof.databases.reference.storage.LogPosition;
 import io.isoproof.databases.reference.storage.PrefetchedDocuments;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -119,22 +120,19 @@ public final class TransactionEngine {
   }
 
   /**
-   * Writes the result of reading {@code keys} from this node's applied entries to {@code output}.
+   * Returns the encoded elements of each of {@code keys}. Each list is at least as recent as this
+   * node's applied entries, but the lists are not one snapshot.
    */
-  public CompletableFuture<Void> readAppliedState(long[] keys, ByteBuf output) {
-    return CompletableFuture.runAsync(
-        () -> writeAppliedLists(keys, documents.prefetchDocuments(keys), output));
+  public ByteBuffer[] readAppliedLists(long[] keys) {
+    // A document leaves memory only after a checkpoint has it, so memory must be searched first.
+    Int2ObjectMap<ByteBuffer> recentVersions = findRecentVersions(keys);
+    ByteBuffer[] lists = documents.readCheckpointedVersions(keys);
+    recentVersions.forEach((index, version) -> lists[index] = version);
+    return lists;
   }
 
-  private synchronized void writeAppliedLists(
-      long[] keys, PrefetchedDocuments prefetched, ByteBuf output) {
-    documents.usePrefetched(prefetched);
-    TransactionCodec.writeOutcome(output, true);
-    long appliedIndex = documents.getAppliedPosition().index();
-    for (long key : keys) {
-      TransactionCodec.writeList(
-          output, Unpooled.wrappedBuffer(documents.readVersion(key, appliedIndex)));
-    }
+  private synchronized Int2ObjectMap<ByteBuffer> findRecentVersions(long[] keys) {
+    return documents.findRecentVersions(keys);
   }
 
   /** Blocks until a batch can be replicated, and closes it to further transactions. */

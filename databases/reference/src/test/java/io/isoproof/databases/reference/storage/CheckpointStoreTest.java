@@ -3,7 +3,9 @@ package io.isoproof.databases.reference.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.EngineFixture;
+import io.isoproof.databases.reference.protocol.ScanCodec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -13,8 +15,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -85,11 +89,32 @@ class CheckpointStoreTest {
   }
 
   @Test
+  void appliedListsComeFromMemoryAndFromPagesInAnyOrder() throws Exception {
+    try (var store = new EngineFixture(directory)) {
+      commitAndCheckpoint(store, "a-1=1 a0=2 a31=3 a32=4");
+      commitAndCheckpoint(store, "a0=5 a30=6");
+      commitAndCheckpoint(store, "a500=7");
+      store.commitTransaction("a31=300 a33=8");
+      List<MicroOperation> reads =
+          LongStream.of(33, -1, 0, 1, 30, 31, 32, 64, 500)
+              .<MicroOperation>mapToObj(MicroOperation.Read::new)
+              .toList();
+
+      long[] keys = ScanCodec.readKeys(ScanCodec.encodeKeys(reads));
+      ScanCodec.decodeLists(ScanCodec.encodeLists(store.engine.readAppliedLists(keys)), reads);
+
+      assertThat(reads)
+          .extracting(read -> Arrays.toString(((MicroOperation.Read) read).getResult()))
+          .containsExactly("[8]", "[1]", "[2, 5]", "[]", "[6]", "[3, 300]", "[4]", "[]", "[7]");
+    }
+  }
+
+  @Test
   void importAppliesAllChangesOrNone() throws Exception {
     try (var source = new EngineFixture(directory.resolve("source"));
         var target = new EngineFixture(directory.resolve("target"))) {
-      commitAndCheckpoint(source, "a1=1 a2=1");
-      LogPosition base = commitAndCheckpoint(target, "a1=1 a2=1").position();
+      commitAndCheckpoint(source, "a100=1 a1=1 a2=1");
+      LogPosition base = commitAndCheckpoint(target, "a100=1 a1=1 a2=1").position();
       commitAndCheckpoint(source, "a2=2 a3=2");
       byte[] changes = exportChanges(source, base);
       assertThat(changes).hasSizeLessThan(exportChanges(source, LogPosition.INITIAL).length);
@@ -101,7 +126,7 @@ class CheckpointStoreTest {
 
       importChanges(target, changes);
       assertThat(target.checkpoints.getPosition()).isEqualTo(source.checkpoints.getPosition());
-      assertThat(target.executeTransaction("r1 r2 r3")).isEqualTo("[1] [1, 2] [2]");
+      assertThat(target.executeTransaction("r1 r2 r3 r100")).isEqualTo("[1] [1, 2] [2] [1]");
     }
   }
 
