@@ -2,9 +2,7 @@ package io.isoproof.benchmarks.check;
 
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.MicroOperation;
-import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
-import io.isoproof.history.Timing;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchDecoder;
 import io.isoproof.history.batch.BatchEncoder;
@@ -20,30 +18,39 @@ import io.isoproof.history.segment.Segments;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Rewrites a generated sweep as workers record it: digests for the ranges that match, and pinned
- * lists for the keys that those leave out. One thread owns an instance.
+ * Rewrites a generated sweep as workers record it for each node: digests for the ranges that match,
+ * and pinned lists for the keys that those leave out. One thread owns an instance.
  */
 final class DigestSweep {
   private final ExpectedDigests expected;
+  private final int nodeCount;
   private final Map<Long, ListDigest> digestsByRange = new TreeMap<>();
+  private final Queue<ListDigest> unrecordedDigests = new ArrayDeque<>();
+  private final Map<Integer, Long> nextInvocationByStream = new HashMap<>();
+  private final Set<Integer> streamsWithDigest = new HashSet<>();
   private final BatchEncoder encoder = new BatchEncoder();
   private final Request request = new Request();
+  private int remainingTransactionCount;
+  private boolean isBatchEmpty;
 
-  DigestSweep(ExpectedDigests expected) {
+  DigestSweep(ExpectedDigests expected, int nodeCount) {
     this.expected = expected;
+    this.nodeCount = nodeCount;
     expected.digests().forEach(digest -> digestsByRange.put(digest.firstKey(), digest));
   }
 
-  /** Passes the segments that replace {@code files} to {@code sink}, one more than there are. */
+  /** Passes the segments that replace {@code files} to {@code sink}. */
   void rewriteSegments(List<Path> files, RunReplay.ContentSink sink) throws IOException {
     Map<Long, ListSum> sums = new HashMap<>();
     for (Path file : files) {
@@ -53,12 +60,12 @@ final class DigestSweep {
         .values()
         .removeIf(
             digest -> !sums.getOrDefault(digest.firstKey(), new ListSum()).matchesDigest(digest));
+    unrecordedDigests.addAll(digestsByRange.values());
     for (Path file : files) {
       sink.addSegment(
           Segments.encode(
               Segments.decode(Files.readAllBytes(file)).stream().map(this::rewriteBatch).toList()));
     }
-    sink.addSegment(Segments.encode(encodeDigests()));
   }
 
   private void addToSums(Batch batch, Map<Long, ListSum> sums) {
@@ -66,6 +73,7 @@ final class DigestSweep {
         new BatchVisitor() {
           @Override
           public void visitCompletion(Completion completion, Request reads) {
+            remainingTransactionCount++;
             for (MicroOperation operation : reads.toMicroOperations()) {
               if (isDigested(operation.key())) {
                 sums.computeIfAbsent(KeyRanges.findFirstKey(operation.key()), _ -> new ListSum())
@@ -82,8 +90,10 @@ final class DigestSweep {
         new BatchVisitor() {
           @Override
           public void visitCompletion(Completion completion, Request reads) {
-            selectLists(reads.toMicroOperations());
-            addTransaction(completion);
+            nextInvocationByStream.putIfAbsent(batch.stream(), completion.invocation());
+            addLists(completion, reads.toMicroOperations());
+            addDigests(
+                completion, Math.ceilDiv(unrecordedDigests.size(), remainingTransactionCount--));
           }
 
           @Override
@@ -91,55 +101,63 @@ final class DigestSweep {
             encoder.addClockSample(sample);
           }
         };
+    isBatchEmpty = true;
     new BatchDecoder().decodeBatch(batch, visitor);
     return new Batch(batch.stream(), batch.sequence(), encoder.finishBatch());
   }
 
-  /** A read of a range that differs stays conclusive, so that it can prove a lost write. */
-  private void selectLists(List<MicroOperation> reads) {
+  /** A read of a range that differs is conclusive on one node, so that it can prove a lost write. */
+  private void addLists(Completion original, List<MicroOperation> reads) {
     boolean isPinned =
         reads.stream()
             .allMatch(read -> digestsByRange.containsKey(KeyRanges.findFirstKey(read.key())));
-    request.reset(isPinned ? SweepKind.PINNED : SweepKind.CONCLUSIVE);
-    int index = 0;
-    for (MicroOperation read : reads) {
-      if (!isDigested(read.key())) {
-        long[] values = copyValues(read);
-        request.addRead(read.key());
-        request.setResult(index++, values, 0, values.length);
+    List<MicroOperation> listedReads = reads.stream().filter(read -> !isDigested(read.key())).toList();
+    for (int node = 0; node < nodeCount && !listedReads.isEmpty(); node++) {
+      request.reset(isPinned || node > 0 ? SweepKind.PINNED : SweepKind.CONCLUSIVE);
+      for (int index = 0; index < listedReads.size(); index++) {
+        long[] values = copyValues(listedReads.get(index));
+        request.addRead(listedReads.get(index).key());
+        request.setResult(index, values, 0, values.length);
+      }
+      addTransaction(original, node);
+    }
+  }
+
+  private void addDigests(Completion original, int count) {
+    int stream = original.timing().stream();
+    request.reset(SweepKind.PINNED);
+    for (int remaining = count; remaining > 0; remaining--) {
+      ListDigest digest = unrecordedDigests.remove();
+      for (int node = 0; node < nodeCount; node++) {
+        encoder.addControlRecord(
+            new DigestRecord(
+                    stream + ":" + nextInvocationByStream.get(stream),
+                    streamsWithDigest.add(stream) ? expected.batchCounts() : null,
+                    digest)
+                .encodeJson());
+        addTransaction(original, node);
       }
     }
   }
 
-  private List<Batch> encodeDigests() {
-    int stream = Collections.max(expected.batchCounts().keySet()) + 1;
-    List<Batch> batches = new ArrayList<>();
-    request.reset(SweepKind.PINNED);
-    for (ListDigest digest : digestsByRange.values()) {
-      int number = batches.size();
-      addTransaction(
-          new Completion(
-              number,
-              Outcome.OK,
-              -1,
-              Timing.ofEpochMicros(stream, number, number),
-              null,
-              null,
-              null));
-      encoder.addControlRecord(
-          new DigestRecord(
-                  stream + ":" + number, number == 0 ? expected.batchCounts() : null, digest)
-              .encodeJson());
-      batches.add(new Batch(stream, number, encoder.finishBatch()));
+  /** Adds {@link #request} with the process and the times of {@code original}. */
+  private void addTransaction(Completion original, int nodeIndex) {
+    long invocation = nextInvocationByStream.merge(original.timing().stream(), 1L, Long::sum) - 1;
+    if (isBatchEmpty) {
+      encoder.setNextInvocation(invocation);
+      isBatchEmpty = false;
     }
-    batches.add(new Batch(stream, batches.size(), encoder.finishBatch()));
-    return batches;
-  }
-
-  private void addTransaction(Completion completion) {
-    encoder.setNextInvocation(completion.invocation());
     encoder.addInvocation(request);
-    encoder.addCompletion(completion, request);
+    encoder.addCompletion(
+        new Completion(
+            invocation,
+            original.outcome(),
+            original.process(),
+            original.timing(),
+            "n" + (nodeIndex + 1),
+            null,
+            null),
+        request);
   }
 
   private boolean isDigested(long key) {

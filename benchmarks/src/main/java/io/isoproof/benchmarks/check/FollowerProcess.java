@@ -57,9 +57,11 @@ final class FollowerProcess implements AutoCloseable {
     return process.info().totalCpuDuration().orElseThrow();
   }
 
+  /** The checker exits at the end of its input, so that a profiler can write its recording. */
   @Override
-  public void close() {
-    process.destroyForcibly().onExit().join();
+  public void close() throws IOException {
+    process.outputWriter(UTF_8).close();
+    process.onExit().join();
   }
 
   private @Nullable String readLine() throws IOException {

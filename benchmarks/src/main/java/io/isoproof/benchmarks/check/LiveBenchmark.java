@@ -51,6 +51,10 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public final class LiveBenchmark implements Callable<Integer> {
   private static final int NIGHTLY_TRANSACTIONS_PER_SECOND = 50_000;
+  private static final Duration IDLE_TIME = Duration.ofSeconds(1);
+
+  /** What a run takes to stop its nodes and seal its history. */
+  private static final Duration SHUTDOWN_TIME = Duration.ofMillis(600);
 
   @Spec private CommandSpec command;
   @Mixin private HistoryArguments historyArguments = new HistoryArguments();
@@ -72,6 +76,9 @@ public final class LiveBenchmark implements Callable<Integer> {
 
   @Option(names = "--sweep-seconds", description = "The time in which the final sweep is replayed.")
   private int sweepSeconds = 1;
+
+  @Option(names = "--nodes", description = "The nodes that a generated final sweep reads.")
+  private int nodeCount = 9;
 
   @Option(names = "--repeats", description = "Timed replays of the history.")
   private int repeatCount = 1;
@@ -133,22 +140,30 @@ public final class LiveBenchmark implements Callable<Integer> {
                 recorder.getGroup(),
                 configuration)) {
       RunReplay replay = new RunReplay(run, replayDirectory, recorder::addSegment);
-      replay.replayWorkload(Duration.ofSeconds(workloadSeconds));
-      awaitCatchUp(follower, replay);
-      long transactionCount = replay.getTransactionCount();
       Stopwatch stopwatch = new Stopwatch(follower);
+      replay.replayWorkload(Duration.ofSeconds(workloadSeconds));
+      awaitAnswer(follower, replay, -2); // It follows the analysis of all blocks.
+      String workloadTime = stopwatch.takeInterval();
+      Thread.sleep(IDLE_TIME);
+      awaitAnswer(follower, replay, -1); // It follows any overdue work.
+      Thread.sleep(IDLE_TIME);
+      long transactionCount = replay.getTransactionCount();
+      var _ = stopwatch.takeInterval();
       InvocationCounts counts = InvocationCounts.of(transactionCount);
       ListDigests digestRequest = new ListDigests(1, replay.getBatchCounts(), counts, counts);
       ExpectedDigests digests = follower.sendRequest(digestRequest, DigestsListed.class).digests();
       String digestTime = stopwatch.takeInterval();
       if (recordedRun == null) {
-        replay.digestSweep(Objects.requireNonNull(digests));
+        replay.digestSweep(Objects.requireNonNull(digests), nodeCount);
+        var _ = stopwatch.takeInterval();
       }
       replay.replaySweep(Duration.ofSeconds(sweepSeconds));
       String sweepTime = stopwatch.takeInterval();
       follower.sendRequest(
           new ListIncompleteKeys(2, replay.getBatchCounts(), Map.of(0, 0L)), IncompleteKeys.class);
       String listTime = stopwatch.takeInterval();
+      Thread.sleep(SHUTDOWN_TIME);
+      var _ = stopwatch.takeInterval();
       CheckFinished result =
           follower.sendRequest(
               new FinishCheck(replay.getBatchCounts(), List.of()), CheckFinished.class);
@@ -158,8 +173,9 @@ public final class LiveBenchmark implements Callable<Integer> {
           .getOut()
           .printf(
               Locale.ROOT,
-              "live: %s; digests %s; sweep %s; incomplete keys %s; verdict %s; in all %.0f s CPU, or %.3f cores at %,d transactions a second, and %.1f GB of disk traffic%n",
+              "live: %s; workload %s; digests %s; sweep %s; incomplete keys %s; verdict %s; in all %.0f s CPU, or %.3f cores at %,d transactions a second, and %.1f GB of disk traffic%n",
               result.kind(),
+              workloadTime,
               digestTime,
               sweepTime,
               listTime,
@@ -171,15 +187,10 @@ public final class LiveBenchmark implements Callable<Integer> {
     }
   }
 
-  /** The first answer follows the analysis of all blocks, and the second any overdue work. */
-  private static void awaitCatchUp(FollowerProcess follower, RunReplay replay)
-      throws IOException, InterruptedException {
-    for (long requestId = -2; requestId < 0; requestId++) {
-      follower.sendRequest(
-          new ListIncompleteKeys(requestId, replay.getBatchCounts(), Map.of()),
-          IncompleteKeys.class);
-      Thread.sleep(Duration.ofSeconds(1));
-    }
+  private static void awaitAnswer(FollowerProcess follower, RunReplay replay, long requestId)
+      throws IOException {
+    follower.sendRequest(
+        new ListIncompleteKeys(requestId, replay.getBatchCounts(), Map.of()), IncompleteKeys.class);
   }
 
   private static void compareWithColdCheck(TestConfiguration configuration, Path run)

@@ -61,10 +61,10 @@ final class RunReplay {
   }
 
   /** Replaces the lists of a generated sweep with the digests that they match. */
-  void digestSweep(ExpectedDigests expected) throws IOException {
+  void digestSweep(ExpectedDigests expected, int nodeCount) throws IOException {
     List<Path> listSegments = List.copyOf(getSweepSegments());
     getSweepSegments().clear();
-    new DigestSweep(expected).rewriteSegments(listSegments, this::writeSegment);
+    new DigestSweep(expected, nodeCount).rewriteSegments(listSegments, this::writeSegment);
     for (Path file : listSegments) {
       Files.delete(file);
     }
