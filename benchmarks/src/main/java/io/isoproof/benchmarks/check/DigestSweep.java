@@ -106,12 +106,15 @@ final class DigestSweep {
     return new Batch(batch.stream(), batch.sequence(), encoder.finishBatch());
   }
 
-  /** A read of a range that differs is conclusive on one node, so that it can prove a lost write. */
+  /**
+   * A read of a range that differs is conclusive on one node, so that it can prove a lost write.
+   */
   private void addLists(Completion original, List<MicroOperation> reads) {
     boolean isPinned =
         reads.stream()
             .allMatch(read -> digestsByRange.containsKey(KeyRanges.findFirstKey(read.key())));
-    List<MicroOperation> listedReads = reads.stream().filter(read -> !isDigested(read.key())).toList();
+    List<MicroOperation> listedReads =
+        reads.stream().filter(read -> !isDigested(read.key())).toList();
     for (int node = 0; node < nodeCount && !listedReads.isEmpty(); node++) {
       request.reset(isPinned || node > 0 ? SweepKind.PINNED : SweepKind.CONCLUSIVE);
       for (int index = 0; index < listedReads.size(); index++) {

@@ -53,7 +53,8 @@ class LiveReplayTest {
       history.publishUnsettledBlocks();
       replay.digestSweep(
           new ExpectedDigests(
-              replay.getBatchCounts(), check.computeDigests(LongStream.empty()).orElseThrow()));
+              replay.getBatchCounts(), check.computeDigests(LongStream.empty()).orElseThrow()),
+          /* nodeCount= */ 3);
       replay.replaySweep(Duration.ZERO);
       history.publishUnsettledBlocks();
       assertThat(check.computeInterimResult().proofs()).doesNotContainKey(AnomalyType.LOST_WRITE);

@@ -11,6 +11,7 @@ import java.util.List;
  * @param ends the latest end of each row whose outcome is ok; unspecified for the others
  * @param okMasks for each group, a bit for each row whose outcome is ok
  * @param suffixMinEnds for each group, the least end of an ok row in it or later in the page
+ * @param minEnd the least end of an ok row, on the heap because every search compares all pages'
  * @param hasInversion whether a row precedes a lower row of this page in real time
  */
 public record TimePage(
@@ -20,6 +21,7 @@ public record TimePage(
     PackedColumn suffixMinEnds,
     long minStart,
     long maxStart,
+    long minEnd,
     boolean hasInversion) {
   public static final int GROUP_SIZE = Long.SIZE;
 
@@ -31,6 +33,7 @@ public record TimePage(
           PackedColumn.EMPTY,
           Timing.NO_START,
           Timing.NO_START,
+          Timing.NO_END,
           false);
 
   public List<PackedColumn> listColumns() {
@@ -39,6 +42,9 @@ public record TimePage(
 
   /** Returns the least end of an ok row from the group at {@code groupIndex} on. */
   public long getMinEndFrom(int groupIndex) {
+    if (groupIndex == 0) {
+      return minEnd;
+    }
     return groupIndex < suffixMinEnds.size() ? suffixMinEnds.get(groupIndex) : Timing.NO_END;
   }
 }

@@ -45,6 +45,7 @@ public final class TimePageBuilder {
         columnWriter.writeColumn(suffixMinEnds, groupCount),
         minStart,
         maxStart,
+        minLaterEnd,
         hasInversion);
   }
 

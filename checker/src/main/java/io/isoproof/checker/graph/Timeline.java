@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * add a block; the pipeline's thread calls {@link #growTo} before that and {@link #publish} after.
  */
 public final class Timeline {
+  /** The sweep's many small blocks share the last pages, which {@link #publish} packs once. */
+  private static final int MAX_UNPACKED_PAGE_COUNT = 16;
+
   private final DependencyGraph graph;
   private final List<PageSlot> slots = new ArrayList<>();
   private final Queue<Intervals> spareIntervals = new ConcurrentLinkedQueue<>();
@@ -35,9 +38,11 @@ public final class Timeline {
   private static final class PageSlot {
     @Nullable Intervals intervals;
     int rowCount;
-    long minEnd = Timing.NO_END;
     TimePage page = TimePage.EMPTY;
     int version;
+
+    /** Whether {@link #intervals} has replaced rows that {@link #page} lacks. */
+    boolean isReplaced;
 
     /** The least old or new end, if rows were replaced since the last {@link #publish}. */
     long minReplacedEnd = Timing.NO_END;
@@ -95,7 +100,7 @@ public final class Timeline {
       if (slot.intervals != null) {
         packPage(slot, slot.intervals, builder);
       }
-      minEnd = Math.min(minEnd, slot.minEnd);
+      minEnd = Math.min(minEnd, slot.page.minEnd());
       suffixMinEnds[index] = minEnd;
       slot.version += minReplacedEnd < slot.page.maxStart() ? 1 : 0;
       minReplacedEnd = Math.min(minReplacedEnd, slot.minReplacedEnd);
@@ -172,24 +177,21 @@ public final class Timeline {
 
   private void writeBlock(
       TransactionBlock block, long baseRank, TimePageBuilder builder, boolean replace) {
+    boolean defersPacking = graph.getPageIndex(baseRank) >= slots.size() - MAX_UNPACKED_PAGE_COUNT;
     for (int blockRow = 0; blockRow < block.getRowCount(); ) {
       int pageRow = graph.getRow(baseRank + blockRow);
       int count = Math.min(block.getRowCount() - blockRow, graph.getPageSize() - pageRow);
       PageSlot slot = slots.get(graph.getPageIndex(baseRank + blockRow));
       synchronized (slot) {
-        long oldMinEnd = slot.minEnd;
         Intervals intervals =
-            slot.rowCount == graph.getPageSize()
+            slot.intervals == null && slot.rowCount == graph.getPageSize()
                 ? unpackPage(slot)
                 : reserveRows(slot, pageRow + count);
         copyRows(block, blockRow, intervals, pageRow, count);
         slot.rowCount += replace ? 0 : count;
-        if (replace || slot.rowCount == graph.getPageSize()) {
+        slot.isReplaced |= replace;
+        if (replace ? !defersPacking : slot.rowCount == graph.getPageSize()) {
           packPage(slot, intervals, builder);
-        }
-        if (replace) {
-          slot.version++;
-          slot.minReplacedEnd = Math.min(slot.minReplacedEnd, Math.min(oldMinEnd, slot.minEnd));
         }
       }
       blockRow += count;
@@ -198,10 +200,14 @@ public final class Timeline {
 
   private Intervals unpackPage(PageSlot slot) {
     Intervals intervals = reserveRows(slot, slot.rowCount);
-    for (int row = 0; row < slot.rowCount; row++) {
-      boolean isOk = (slot.page.okMasks().get(row / TimePage.GROUP_SIZE) & (1L << row)) != 0;
-      intervals.starts[row] = slot.page.starts().get(row);
-      intervals.ends[row] = isOk ? slot.page.ends().get(row) : TimePageBuilder.NOT_OK;
+    slot.page.starts().copyValues(intervals.starts, 0);
+    slot.page.ends().copyValues(intervals.ends, 0);
+    for (int group = 0; group < slot.page.okMasks().size(); group++) {
+      int firstRow = group * TimePage.GROUP_SIZE;
+      long rowMask = -1L >>> -Math.min(TimePage.GROUP_SIZE, slot.rowCount - firstRow);
+      for (long rows = ~slot.page.okMasks().get(group) & rowMask; rows != 0; rows &= rows - 1) {
+        intervals.ends[firstRow + Long.numberOfTrailingZeros(rows)] = TimePageBuilder.NOT_OK;
+      }
     }
     return intervals;
   }
@@ -232,9 +238,14 @@ public final class Timeline {
   }
 
   private void packPage(PageSlot slot, Intervals intervals, TimePageBuilder builder) {
+    long oldMinEnd = slot.page.minEnd();
     builder.releasePage(slot.page);
     slot.page = builder.buildPage(intervals.starts, intervals.ends, slot.rowCount);
-    slot.minEnd = slot.page.getMinEndFrom(0);
+    if (slot.isReplaced) {
+      slot.isReplaced = false;
+      slot.version++;
+      slot.minReplacedEnd = Math.min(slot.minReplacedEnd, Math.min(oldMinEnd, slot.page.minEnd()));
+    }
     if (slot.rowCount == graph.getPageSize()) {
       slot.intervals = null;
       spareIntervals.add(intervals);

@@ -5,6 +5,7 @@ import io.isoproof.checker.graph.IndeterminateSources;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.graph.TimelineUnion;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,10 +79,13 @@ final class IndeterminateReach {
    * Returns the last page, from {@code pageIndex} on, that can have a real-time edge into that one.
    */
   private int findLastRealtimeSource(int pageIndex) {
-    return timelines.listTimelines(pageIndex).stream()
-        .mapToInt(timeline -> findLastSourceOn(timeline, pageIndex))
-        .max()
-        .orElseThrow();
+    IntList timelineIndexes = timelines.getTimelineIndexes(pageIndex);
+    int lastPage = pageIndex;
+    for (int index = 0; index < timelineIndexes.size(); index++) {
+      Timeline timeline = timelines.getTimelines().get(timelineIndexes.getInt(index));
+      lastPage = Math.max(lastPage, findLastSourceOn(timeline, pageIndex));
+    }
+    return lastPage;
   }
 
   private static int findLastSourceOn(Timeline timeline, int pageIndex) {

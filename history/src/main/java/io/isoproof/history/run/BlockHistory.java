@@ -3,7 +3,6 @@ package io.isoproof.history.run;
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.ClockMeasurement;
 import io.isoproof.history.ClockSample;
-import io.isoproof.history.ControlRecord;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
@@ -14,12 +13,10 @@ import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.time.Timeline;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +37,6 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
   BlockHistory(Path scratchDirectory) {
     spillFile = new SpillFile(scratchDirectory);
   }
-
-  /** Returns the control records, with each stream's in sequence. */
-  abstract Stream<ControlRecord> streamControlRecords();
 
   /** Adds blocks of a run that is still recorded, and publishes those whose times are settled. */
   void addGrowingBlocks(List<StoredBlock> added) {
@@ -218,14 +212,6 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
   @Override
   public List<Gap> getGaps() {
     return gaps.getGaps();
-  }
-
-  @Override
-  public List<ControlRecord> getControlRecords() {
-    // The sort of a parallel stream does not keep the order of equal elements in a large input.
-    return streamControlRecords().toList().stream()
-        .sorted(Comparator.comparingLong(record -> Math.abs((long) record.stream())))
-        .toList();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.isoproof.history.run;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.Outcome;
@@ -10,16 +8,13 @@ import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Request;
-import io.isoproof.history.segment.ClockSamples;
 import io.isoproof.history.segment.RowDecoder;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentNodes;
 import io.isoproof.history.segment.SegmentRows;
-import io.isoproof.history.segment.SegmentSummary;
 import io.isoproof.history.segment.WallTimes;
 import io.isoproof.history.time.StampMapper;
 import io.isoproof.history.time.Timeline;
-import io.isoproof.history.time.TimelineBuilder;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -54,19 +49,13 @@ final class BlockSequence {
           List.of(),
           Timing.of(Timing.NO_START, Timing.NO_END));
 
-  /** How many blocks' samples are decoded at a time. Each may take several MiB of the heap. */
-  private static final int SAMPLE_BATCH_SIZE =
-      Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 1, 32);
-
   private final List<StoredBlock> blocks = new CopyOnWriteArrayList<>();
   private final List<Publication> publications = new CopyOnWriteArrayList<>();
-  private final TimelineBuilder timelineBuilder = new TimelineBuilder();
+  private final SampleIndex samples = new SampleIndex(blocks);
   private final ConcurrentLinkedQueue<RowDecoder> idleDecoders = new ConcurrentLinkedQueue<>();
 
   private final ProvisionalBlocks provisionalBlocks = new ProvisionalBlocks();
   private final Set<Integer> retimedBlocks = new TreeSet<>();
-
-  private final SampleExtents extents = new SampleExtents();
 
   /** The blocks that were read with their present times, none of which was uncertain. */
   private final Set<Integer> coveredBlocks = ConcurrentHashMap.newKeySet();
@@ -75,22 +64,21 @@ final class BlockSequence {
 
   private volatile boolean complete;
 
-  /** The timeline on which blocks were last settled. */
-  private volatile @Nullable Timeline latestTimeline = Timeline.EMPTY;
+  /** Whether all stamps are on one clock and need no conversion. */
+  private volatile boolean hasSharedClock;
+
+  /** The timeline on which the blocks of the growing history were last settled. */
+  private volatile Timeline settledTimeline = Timeline.EMPTY;
 
   /**
    * What was known when a block was published.
    *
    * @param endRank the rank that follows the block's last row
-   * @param timeline null if all stamps are on one clock and need no conversion
+   * @param timeline applies until the history is complete
    * @param maxTime the highest time of any row, or {@link Timing#NO_END} until the block is read
    */
   private record Publication(
-      long endRank,
-      int knownBlockCount,
-      int settledCount,
-      @Nullable Timeline timeline,
-      AtomicLong maxTime) {}
+      long endRank, int knownBlockCount, int settledCount, Timeline timeline, AtomicLong maxTime) {}
 
   /** How much of a block to decode. Each constant includes those before it. */
   enum Columns {
@@ -100,45 +88,17 @@ final class BlockSequence {
   }
 
   void addBlocks(List<StoredBlock> added) {
-    int firstIndex = blocks.size();
     blocks.addAll(added);
-    for (int from = 0; from < added.size(); from += SAMPLE_BATCH_SIZE) {
-      indexSamples(
-          firstIndex + from, added.subList(from, Math.min(added.size(), from + SAMPLE_BATCH_SIZE)));
-    }
-  }
-
-  private void indexSamples(int firstIndex, List<StoredBlock> batch) {
-    List<Optional<ClockSamples>> decoded =
-        batch.parallelStream().map(BlockSequence::readClockSamples).toList();
-    for (int index = 0; index < batch.size(); index++) {
-      SegmentSummary summary = batch.get(index).getSummary();
-      Optional<ClockSamples> samples = decoded.get(index);
-      if (samples.isPresent()) {
-        timelineBuilder.addSegment(summary, samples.get()::getSamples);
-        extents.addBlock(firstIndex + index, summary, samples.get());
-      } else {
-        timelineBuilder.addSegment(summary, _ -> List.of());
-      }
-    }
-    timelineBuilder.indexSamples();
-  }
-
-  private static Optional<ClockSamples> readClockSamples(StoredBlock block) {
-    return block.getSummary().lastSamples().isEmpty()
-        ? Optional.empty()
-        : Optional.of(block.readSection(Segment::readClockSamples));
   }
 
   /** Publishes the blocks of a growing run that the timeline has passed. */
   void publishSettledBlocks() {
     int blockCount = blocks.size();
-    while (blockCount > provisionalBlocks.getSettledCount()
-        && !timelineBuilder.isSettled(blocks.get(blockCount - 1).getSummary())) {
+    while (blockCount > provisionalBlocks.getSettledCount() && !samples.isSettled(blockCount - 1)) {
       blockCount--;
     }
     if (blockCount > provisionalBlocks.getSettledCount()) {
-      replaceTimeline(timelineBuilder.buildTimeline(false));
+      replaceTimeline(samples.buildGrowingTimeline());
       settleBlocks(blockCount);
     }
   }
@@ -150,11 +110,18 @@ final class BlockSequence {
 
   /** Publishes all blocks of a run that has ended, with the times that a cold reading gives. */
   void publishAllBlocks(boolean sharedClock) {
+    hasSharedClock = sharedClock;
     complete = true;
-    replaceTimeline(sharedClock ? null : timelineBuilder.buildTimeline(true));
+    // Without settled blocks, the samples are not read until a caller needs a time.
+    if (provisionalBlocks.getSettledCount() > 0) {
+      retimeBlocksFrom(
+          sharedClock
+              ? OptionalLong.of(Long.MIN_VALUE)
+              : settledTimeline.findDivergence(samples.getFinalTimeline()));
+    }
     settleBlocks(blocks.size());
     publications.replaceAll(
-        publication -> createPublication(publication.endRank(), latestTimeline));
+        publication -> createPublication(publication.endRank(), settledTimeline));
   }
 
   List<Integer> takeRetimedBlocks() {
@@ -193,8 +160,8 @@ final class BlockSequence {
   /** Returns how well the timeline bounds the rows. The history must be complete. */
   synchronized TimelineCoverage getCoverage() {
     if (coverage == null) {
-      Timeline timeline = Objects.requireNonNullElse(latestTimeline, Timeline.EMPTY);
-      TimelineCoverage computed = new TimelineCoverage(blocks, timeline, extents);
+      Timeline timeline = hasSharedClock ? Timeline.EMPTY : samples.getFinalTimeline();
+      TimelineCoverage computed = new TimelineCoverage(blocks, timeline, samples.getExtents());
       IntStream.range(0, timeline.getSpanCount() == 0 ? 0 : blocks.size())
           .filter(index -> !coveredBlocks.contains(index))
           .boxed()
@@ -238,10 +205,10 @@ final class BlockSequence {
 
   private void convertStamps(int blockIndex, TransactionBlock target, int[] rowStreams) {
     Publication publication = publications.get(blockIndex);
-    if (publication.timeline() == null) {
+    if (hasSharedClock) {
       return;
     }
-    SampleWindow window = openWindow(blockIndex, publication.timeline());
+    SampleWindow window = openWindow(blockIndex, getTimeline(blockIndex));
     if (window.convertStamps(target, rowStreams) <= TimelineCoverage.MIN_UNCERTAINTY_MICROS) {
       coveredBlocks.add(blockIndex);
     }
@@ -359,12 +326,14 @@ final class BlockSequence {
       int laterBlock,
       Timing later,
       @Nullable Timeline supplement) {
-    Timeline timeline = supplement == null ? latestTimeline : supplement;
-    if (timeline == null) {
+    if (supplement == null && hasSharedClock) {
       return earlier.endStamp() < later.startStamp()
           ? Optional.of(new ClockEvidence.LineOrder())
           : Optional.empty();
     }
+    Timeline timeline =
+        Objects.requireNonNullElseGet(
+            supplement, () -> complete ? samples.getFinalTimeline() : settledTimeline);
     Optional<ClockSample> after =
         createMapper(earlierBlock, earlier, supplement).findSampleAfter(earlier.endStamp());
     Optional<ClockSample> before =
@@ -392,13 +361,18 @@ final class BlockSequence {
     return rows.getCompletion(row).toTransaction(request);
   }
 
-  /** Retimes only the blocks that have a time at or after the first difference. */
-  private void replaceTimeline(@Nullable Timeline timeline) {
-    OptionalLong divergence =
-        timeline == null
-            ? OptionalLong.of(Long.MIN_VALUE)
-            : requireNonNull(latestTimeline).findDivergence(timeline);
-    latestTimeline = timeline;
+  private Timeline getTimeline(int blockIndex) {
+    return complete ? samples.getFinalTimeline() : publications.get(blockIndex).timeline();
+  }
+
+  private void replaceTimeline(Timeline timeline) {
+    OptionalLong divergence = settledTimeline.findDivergence(timeline);
+    settledTimeline = timeline;
+    retimeBlocksFrom(divergence);
+  }
+
+  /** Retimes the settled blocks that have a time at or after {@code divergence}. */
+  private void retimeBlocksFrom(OptionalLong divergence) {
     for (int index = 0;
         divergence.isPresent() && index < provisionalBlocks.getSettledCount();
         index++) {
@@ -428,16 +402,16 @@ final class BlockSequence {
       }
     }
     provisionalBlocks.takeOutdatedBlocks(complete).forEach(this::retimeBlock);
-    publishBlocks(blockCount, latestTimeline);
+    publishBlocks(blockCount, settledTimeline);
   }
 
   private void retimeBlock(int index) {
-    publications.set(index, createPublication(publications.get(index).endRank(), latestTimeline));
+    publications.set(index, createPublication(publications.get(index).endRank(), settledTimeline));
     retimedBlocks.add(index);
     coveredBlocks.remove(index);
   }
 
-  private Publication createPublication(long endRank, @Nullable Timeline timeline) {
+  private Publication createPublication(long endRank, Timeline timeline) {
     return new Publication(
         endRank,
         blocks.size(),
@@ -446,7 +420,7 @@ final class BlockSequence {
         new AtomicLong(Timing.NO_END));
   }
 
-  private void publishBlocks(int blockCount, @Nullable Timeline timeline) {
+  private void publishBlocks(int blockCount, Timeline timeline) {
     List<Publication> added = new ArrayList<>();
     long rank = getBlockBase(publications.size());
     for (int index = publications.size(); index < blockCount; index++) {
@@ -457,8 +431,8 @@ final class BlockSequence {
   }
 
   private StampMapper createMapper(int blockIndex, Timing timing, @Nullable Timeline supplement) {
-    Timeline timeline = supplement == null ? publications.get(blockIndex).timeline() : supplement;
-    return openWindow(blockIndex, requireNonNull(timeline))
+    Timeline timeline = supplement == null ? getTimeline(blockIndex) : supplement;
+    return openWindow(blockIndex, timeline)
         .createMapper(timing.stream(), timing.startStamp(), timing.endStamp());
   }
 

@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +56,11 @@ public final class RunHistory extends BlockHistory {
 
   private final BlockPlanner planner = new BlockPlanner(spillFile, gaps);
   private final Arena retainedFiles = Arena.ofShared();
+  private final ControlRecords controlRecords = new ControlRecords();
+
+  /** The number of blocks that {@link #controlRecords} covers. Its monitor guards this. */
+  private int controlBlockCount;
+
   private int retainedFileCount;
   private long lastProgressNanos = System.nanoTime();
   private boolean sealSeen;
@@ -184,9 +188,16 @@ public final class RunHistory extends BlockHistory {
   }
 
   @Override
-  Stream<ControlRecord> streamControlRecords() {
-    return blocks.getPlannedBlocks().parallelStream()
-        .flatMap(block -> block.readSection(Segment::readControlRecords).stream());
+  public List<ControlRecord> getControlRecords() {
+    synchronized (controlRecords) {
+      List<StoredBlock> planned = blocks.getPlannedBlocks();
+      planned.subList(controlBlockCount, planned.size()).parallelStream()
+          .map(block -> block.readSection(Segment::readControlRecords))
+          .toList()
+          .forEach(controlRecords::addRecords);
+      controlBlockCount = planned.size();
+      return controlRecords.listRecords();
+    }
   }
 
   private void refreshGrowingRun() {

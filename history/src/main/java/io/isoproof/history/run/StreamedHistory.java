@@ -14,9 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +33,7 @@ public final class StreamedHistory extends BlockHistory {
           "The run could not be sealed, so the end of any stream may be missing.");
 
   private final Int2LongOpenHashMap lengths = new Int2LongOpenHashMap();
-  private final Queue<ControlRecord> controlRecords = new ConcurrentLinkedQueue<>();
+  private final ControlRecords controlRecords = new ControlRecords();
 
   /** A chunk as it is stored. {@code segment} is empty if it has no batch of a worker. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -54,7 +52,7 @@ public final class StreamedHistory extends BlockHistory {
     chunks.forEach(chunk -> chunk.ranges().forEach(this::extendStream));
     List<StoredBlock> added = new ArrayList<>();
     for (EncodedChunk chunk : chunks.parallelStream().map(StreamedHistory::encodeChunk).toList()) {
-      controlRecords.addAll(chunk.controlRecords());
+      controlRecords.addRecords(chunk.controlRecords());
       if (chunk.segment().length > 0) {
         added.add(
             new StoredBlock(
@@ -102,8 +100,8 @@ public final class StreamedHistory extends BlockHistory {
   }
 
   @Override
-  Stream<ControlRecord> streamControlRecords() {
-    return controlRecords.stream();
+  public List<ControlRecord> getControlRecords() {
+    return controlRecords.listRecords();
   }
 
   private void extendStream(StreamRange range) {
