@@ -101,7 +101,7 @@ final class RunFixture {
             List.of(Map.of()),
             firstClusterIndex,
             false,
-            null),
+            0),
         new TestConfiguration.WorkloadSection(8, 1, 0, WorkloadOptions.createStandard(8)),
         new TestConfiguration.RecordingSection(5, Long.MAX_VALUE, 0),
         ScheduleOptions.NONE,

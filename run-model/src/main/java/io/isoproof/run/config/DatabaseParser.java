@@ -31,9 +31,9 @@ final class DatabaseParser {
           "attach",
           "port",
           "options",
+          "volume-size",
           "leave-running",
-          "host-network",
-          "volume-size");
+          "host-network");
   static final List<String> SECRET_KEYS = List.of("env", "file");
   private static final int MAX_NODE_COUNT = 10_000;
   private static final long MIN_VOLUME_BYTES = 64 << 20;
@@ -127,7 +127,9 @@ final class DatabaseParser {
         parseClusterOptions(clusterCount),
         null,
         false,
-        section.parseValue("volume-size", DatabaseParser::parseVolumeSize).orElse(null));
+        section
+            .parseValue("volume-size", DatabaseParser::parseVolumeSize)
+            .orElse(DatabaseSection.DEFAULT_VOLUME_BYTES));
   }
 
   private static long parseVolumeSize(String text) {

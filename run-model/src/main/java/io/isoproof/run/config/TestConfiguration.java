@@ -64,7 +64,7 @@ public record TestConfiguration(
    * @param firstClusterIndex in a cell, the run-wide index of its first cluster; otherwise null
    * @param requiresOnePrimary whether the run's model is a default that holds only if one of the
    *     attached nodes accepts writes
-   * @param volumeBytes {@code volume-size}, or null for its default
+   * @param volumeBytes the size of each node's volume, if a fault needs volumes
    */
   public record DatabaseSection(
       String plugin,
@@ -76,11 +76,12 @@ public record TestConfiguration(
       List<Map<String, String>> clusterOptions,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer firstClusterIndex,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean requiresOnePrimary,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long volumeBytes) {
-    private static final long DEFAULT_VOLUME_BYTES = 2L << 30;
+      long volumeBytes) {
+    static final long DEFAULT_VOLUME_BYTES = 2L << 30;
 
     public DatabaseSection {
       clusterOptions = requireNonNullElse(clusterOptions, List.of(Map.of())); // Absent from 0.1.0.
+      volumeBytes = volumeBytes == 0 ? DEFAULT_VOLUME_BYTES : volumeBytes; // The same.
     }
 
     /** Creates the section of a whole run. */
@@ -102,7 +103,7 @@ public record TestConfiguration(
           clusterOptions,
           null,
           false,
-          null);
+          DEFAULT_VOLUME_BYTES);
     }
 
     DatabaseSection requireOnePrimary() {
@@ -117,11 +118,6 @@ public record TestConfiguration(
           firstClusterIndex,
           true,
           volumeBytes);
-    }
-
-    /** Returns the size of each node's volume, in a run whose faults need volumes. */
-    public long resolveVolumeBytes() {
-      return requireNonNullElse(volumeBytes, DEFAULT_VOLUME_BYTES);
     }
 
     /** Returns {@code options} with the overrides of one cluster. */
