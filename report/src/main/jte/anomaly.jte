@@ -3,7 +3,10 @@
 @import io.isoproof.run.schedule.ClusterNames
 @param AnomalyView view
 !{var explanation = view.explanation();}
-<div class="anomaly">
+<div class="anomaly" id="${view.file().path()}">
+  @if(view.incident() != null)
+    <p>From <a href="#incident-${view.incident().number()}">incident ${view.incident().number()}</a></p>
+  @endif
   @if(!view.clusterIndexes().isEmpty())
     <p>In <strong>${ClusterNames.describeClusters(view.clusterIndexes())}</strong></p>
   @endif

@@ -19,7 +19,7 @@
   @if(!group.omittedFiles().isEmpty())
     <p class="note omitted">Too large for this page; <code>isoproof verify</code> checks them:
       @for(ProofFile file : group.omittedFiles())
-        <a href="${file.path()}">${file.path()}</a>
+        <a id="${file.path()}" href="${file.path()}">${file.path()}</a>
       @endfor
     </p>
   @endif

@@ -9,7 +9,7 @@
 @template.layout(title = report.formatOutcome() + ": " + name, generator = "isoproof", content = @`
   <nav>
     <strong>Isoproof</strong>
-    @if(!report.listProofFiles().isEmpty())<a href="#anomalies">Anomalies</a>@endif
+    @if(!report.listProofFiles().isEmpty())<a href="#incidents">Incidents</a><a href="#anomalies">Anomalies</a>@endif
     <a href="#cells">Cells</a>
     <a href="#clusters">Clusters</a>
     <a href="results.json">results.json</a>
@@ -21,6 +21,7 @@
     @template.runFacts(report = report)
   </header>
   @template.problems(report = report)
+  @template.incidents(rows = report.listIncidentRows(), proofLink = path -> path.replace(ProofFile.DIRECTORY + "/", HtmlReport.FILE_NAME + "#" + ProofFile.DIRECTORY + "/"))
   @if(!report.listProofFiles().isEmpty())
     <section id="anomalies">
       <h2>Anomalies</h2>

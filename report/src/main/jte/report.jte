@@ -4,6 +4,7 @@
 @param ReportPage page
 @template.layout(title = page.report().formatOutcome() + ": " + page.getName(), generator = "isoproof", content = @`
   @template.summary(page = page)
+  @template.incidents(rows = page.report().listIncidentRows(), proofLink = path -> "#" + path)
   @if(!page.anomalies().isEmpty())
     <section id="anomalies">
       <h2>Anomalies</h2>

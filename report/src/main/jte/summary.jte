@@ -4,7 +4,7 @@
 !{var result = page.report().result();}
 <nav>
   <strong>Isoproof</strong>
-  @if(!page.anomalies().isEmpty())<a href="#anomalies">Anomalies</a>@endif
+  @if(!page.anomalies().isEmpty())<a href="#incidents">Incidents</a><a href="#anomalies">Anomalies</a>@endif
   @if(!page.plots().isEmpty())<a href="#timeline">Timeline</a>@endif
   <a href="#coverage">Coverage</a>
   @if(page.report().isRun())<a href="#faults">Faults</a>@endif

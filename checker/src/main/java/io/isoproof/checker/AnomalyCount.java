@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     proofs. Empty for other anomalies
  * @param node the node that the transaction's client contacted, or null if none is recorded
  * @param exact false if {@code count} is a lower bound
- * @param intervalSeconds the least power of 2 that gives at most 128 non-empty intervals
+ * @param intervalSeconds the least power of 2 that gives at most 1,024 non-empty intervals
  * @param countsBySecond the counts of those intervals, by their first second on the scale of {@link
  *     io.isoproof.history.Timing#wallStartMicros}. It omits transactions without a wall time
  */

@@ -2,6 +2,7 @@ package io.isoproof.checker;
 
 import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.count.TransactionOrigins;
+import io.isoproof.checker.evidence.ProofFactory;
 import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
@@ -13,6 +14,7 @@ import io.isoproof.checker.inference.rules.InferenceSettings;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleCounter;
 import io.isoproof.checker.search.CycleSearch;
+import io.isoproof.checker.search.WindowSearch;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
@@ -25,6 +27,7 @@ import io.isoproof.proof.Proof;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -49,6 +52,7 @@ final class CheckPipeline implements AutoCloseable {
   private final AnomalyCounter counter;
   private final ProofSearch proofSearch;
   private final ResultFactory resultFactory;
+  private final Supplier<ExampleProver> exampleProverFactory;
 
   CheckPipeline(HistorySource history, CheckOptions options, Tuning tuning, boolean isLive) {
     this.history = history;
@@ -104,6 +108,21 @@ final class CheckPipeline implements AutoCloseable {
     proofSearch =
         new ProofSearch(history, policy, tuning, inference, graph, timelines, pool, search);
     resultFactory = new ResultFactory(options, policy, graph.getClusters(), counter);
+    exampleProverFactory =
+        () ->
+            new ExampleProver(
+                inference.getFindings(),
+                new WindowSearch(graph, timelines, search, pool, origins, tuning.visitsPerPage()),
+                new ProofFactory(
+                    history,
+                    List.of(),
+                    inference,
+                    graph,
+                    timelines,
+                    pool,
+                    tuning.getWalkSegmentLength()),
+                origins,
+                graph.getClusters());
   }
 
   /** Analyzes the remaining blocks and returns the result. */
@@ -137,6 +156,16 @@ final class CheckPipeline implements AutoCloseable {
    */
   CheckResult addProofs(CheckResult result, List<Proof> proofs) {
     return resultFactory.addProofs(result, proofs);
+  }
+
+  /** Returns the {@code result} of {@link #finishCheck} with proofs from {@code windows}. */
+  CheckResult addExamples(CheckResult result, List<ExampleWindow> windows) {
+    return windows.isEmpty()
+        ? result
+        : result.withExamples(
+            exampleProverFactory.get().proveExamples(windows).stream()
+                .filter(proof -> proof.violates(policy.forbiddenTypes()))
+                .toList());
   }
 
   /**

@@ -5,11 +5,14 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ViolatedModels;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The result of a check. Maps iterate in the declaration order of their keys.
@@ -87,6 +90,30 @@ public record CheckResult(
     return AnomalyPolicy.hasRealtimeType(extraTypes)
         || modelVerdicts.keySet().stream()
             .anyMatch(model -> AnomalyPolicy.hasRealtimeType(model.getForbiddenAnomalies()));
+  }
+
+  /** Returns this result with more proofs of the types that it already has. */
+  CheckResult withExamples(List<Proof> examples) {
+    Map<AnomalyType, List<Proof>> allProofs = new LinkedHashMap<>(proofs);
+    allProofs.replaceAll(
+        (type, earlier) ->
+            Stream.concat(earlier.stream(), examples.stream().filter(proof -> proof.type() == type))
+                .distinct()
+                .sorted(Comparator.comparingInt(proof -> proof.transactions().size()))
+                .toList());
+    return new CheckResult(
+        verdict,
+        reason,
+        models,
+        extraTypes,
+        Collections.unmodifiableMap(allProofs),
+        permittedProofs,
+        violatedModels,
+        modelVerdicts,
+        gaps,
+        statistics,
+        clusterVerdicts,
+        anomalyCounts);
   }
 
   public CheckResult withReason(String newReason) {

@@ -1,7 +1,9 @@
 package io.isoproof.checker;
 
 import io.isoproof.history.HistorySource;
+import java.util.List;
 import java.util.ServiceLoader;
+import java.util.function.Function;
 
 /** Checks list-append histories for isolation and durability anomalies. */
 public final class Checker {
@@ -19,12 +21,24 @@ public final class Checker {
 
   /** As {@link #check}, but the verdict ignores a run's log. */
   public static CheckResult checkTransactions(HistorySource history, CheckOptions options) {
+    return checkTransactions(history, options, _ -> List.of());
+  }
+
+  /**
+   * As {@link #checkTransactions(HistorySource, CheckOptions)}, with a proof from each window that
+   * {@code exampleSelector} returns for the result, where a bounded search finds one.
+   */
+  public static CheckResult checkTransactions(
+      HistorySource history,
+      CheckOptions options,
+      Function<CheckResult, List<ExampleWindow>> exampleSelector) {
     if (!history.isComplete()) {
       throw new IllegalArgumentException("history is still growing; use Checker.follow");
     }
     try (CheckPipeline pipeline =
         new CheckPipeline(history, options, Tuning.DEFAULT, /* isLive= */ false)) {
-      return pipeline.finishCheck();
+      CheckResult result = pipeline.finishCheck();
+      return pipeline.addExamples(result, exampleSelector.apply(result));
     }
   }
 

@@ -20,7 +20,7 @@ public enum CountUnit {
   OTHER_CYCLE;
 
   /** Returns the unit of {@code type}. Only a cycle type depends on {@code isLongCycle}. */
-  static CountUnit selectUnit(AnomalyType type, boolean isLongCycle) {
+  public static CountUnit selectUnit(AnomalyType type, boolean isLongCycle) {
     return switch (type) {
       case LOST_WRITE, G1A, DIRTY_UPDATE, FUTURE_READ -> APPEND;
       case GARBAGE_READ -> ELEMENT;

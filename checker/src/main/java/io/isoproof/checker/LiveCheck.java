@@ -140,6 +140,14 @@ public final class LiveCheck implements AutoCloseable {
     return pipeline.addProofs(result, retainedProofs);
   }
 
+  /**
+   * Returns the {@code result} of {@link #awaitResult} with a proof from each of {@code windows},
+   * where a bounded search finds one.
+   */
+  public CheckResult addExamples(CheckResult result, List<ExampleWindow> windows) {
+    return pipeline.addExamples(result, windows);
+  }
+
   /** A late stream can move the timeline to other clocks, which refutes no message chain. */
   private boolean isOnTimeline(Proof proof) {
     return proof.clockWitnesses().stream()

@@ -22,13 +22,13 @@ import org.junit.jupiter.api.Test;
 /** The oracle's histories are too small for these properties of the counts. */
 class AnomalyCountTest {
   @Test
-  void intervalsDoubleUntilAtMost128HaveAnAnomaly() {
+  void intervalsDoubleUntilAtMost1024HaveAnAnomaly() {
     List<RecordedTransaction> history = new ArrayList<>();
-    for (long second = 0; second < 1_000; second++) {
+    for (long second = 0; second < 8_000; second++) {
       history.add(createFailedAppend(second, second * 1_000_000, "steady"));
     }
-    history.add(createFailedAppend(1_000, 999_999_999, "rare"));
-    history.add(createFailedAppend(1_001, Timing.UNKNOWN, "rare"));
+    history.add(createFailedAppend(8_000, 999_999_999, "rare"));
+    history.add(createFailedAppend(8_001, Timing.UNKNOWN, "rare"));
     history.add(
         RecordedTransaction.of(
             "reader",
@@ -44,10 +44,10 @@ class AnomalyCountTest {
 
     assertThat(counts)
         .extracting(AnomalyCount::node, AnomalyCount::count, AnomalyCount::intervalSeconds)
-        .containsExactly(tuple("rare", 2L, 1L), tuple("steady", 1_000L, 8L));
+        .containsExactly(tuple("rare", 2L, 1L), tuple("steady", 8_000L, 8L));
     assertThat(counts.getFirst().countsBySecond()).isEqualTo(Map.of(999L, 1L));
     assertThat(counts.getLast().countsBySecond())
-        .hasSize(125)
+        .hasSize(1_000)
         .allSatisfy(
             (second, count) -> assertThat(List.of(second % 8, count)).containsExactly(0L, 8L));
   }

@@ -13,6 +13,7 @@ import io.isoproof.report.ResultsJson;
 import io.isoproof.report.TextReport;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.incident.Incidents;
 import io.isoproof.run.log.RunLog;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -64,7 +65,10 @@ record HistoryCheck(
   CheckReport checkHistory(HistorySource history, UnaryOperator<CheckOptions> overrides) {
     RunLog runLog = RunLog.readFromHistory(history);
     CheckResult result =
-        Checker.checkTransactions(history, overrides.apply(createDefaultOptions(runLog)));
+        Checker.checkTransactions(
+            history,
+            overrides.apply(createDefaultOptions(runLog)),
+            checked -> Incidents.selectExampleWindows(checked, runLog, history));
     return publishReport(new CheckReport(historyPath, history, result, runLog), history);
   }
 

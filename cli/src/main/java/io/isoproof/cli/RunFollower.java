@@ -4,6 +4,7 @@ import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
+import io.isoproof.checker.ExampleWindow;
 import io.isoproof.checker.LiveCheck;
 import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.CheckerMessage.CheckFinished;
@@ -23,6 +24,7 @@ import io.isoproof.report.CheckReport;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.report.output.ReportWarmUp;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.incident.Incidents;
 import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.ControlStreams;
@@ -147,14 +149,29 @@ final class RunFollower {
     FinishCheck request = followUntilFinish();
     history.finishHistory(request.sealedLengths());
     if (history.getGaps().isEmpty() || !hasMajorityOfDirectories()) {
-      serveResult(history, check.awaitResult(), request);
+      CheckResult result = check.awaitResult();
+      serveResult(
+          history, check.addExamples(result, selectExampleWindows(result, history)), request);
     } else {
       check.close();
       try (HistorySource survivingHistory = RunHistory.open(directory)) {
         serveResult(
-            survivingHistory, Checker.checkTransactions(survivingHistory, options), request);
+            survivingHistory,
+            Checker.checkTransactions(
+                survivingHistory,
+                options,
+                result -> selectExampleWindows(result, survivingHistory)),
+            request);
       }
     }
+  }
+
+  private List<ExampleWindow> selectExampleWindows(
+      CheckResult result, HistorySource checkedHistory) {
+    return result.proofs().isEmpty()
+        ? List.of()
+        : Incidents.selectExampleWindows(
+            result, new RunLog(controlStreams.decodeRecords(checkedHistory)), checkedHistory);
   }
 
   private FinishCheck followUntilFinish() throws InterruptedException {

@@ -9,10 +9,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.isoproof.checker.AnomalyCount;
 import io.isoproof.checker.CountUnit;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.run.schedule.Keywords;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -44,11 +44,20 @@ public record AnomalyTotal(AnomalyType type, long count, boolean exact, List<Gro
       boolean exact,
       long intervalMillis,
       SortedMap<Long, Long> countsByTimeMillis) {
+    private static final int MAX_INTERVAL_COUNT = 128;
+
     private static Group convertCount(AnomalyCount count, @Nullable String cluster) {
+      long intervalSeconds = count.intervalSeconds();
+      while (countIntervals(count, intervalSeconds) > MAX_INTERVAL_COUNT) {
+        intervalSeconds *= 2;
+      }
       SortedMap<Long, Long> countsByTime = new TreeMap<>();
-      count
-          .countsBySecond()
-          .forEach((second, value) -> countsByTime.put(TimeUnit.SECONDS.toMillis(second), value));
+      for (Map.Entry<Long, Long> entry : count.countsBySecond().entrySet()) {
+        countsByTime.merge(
+            TimeUnit.SECONDS.toMillis(entry.getKey() & -intervalSeconds),
+            entry.getValue(),
+            Long::sum);
+      }
       return new Group(
           count.unit(),
           count.edgeKinds(),
@@ -56,8 +65,16 @@ public record AnomalyTotal(AnomalyType type, long count, boolean exact, List<Gro
           count.node(),
           count.count(),
           count.exact(),
-          TimeUnit.SECONDS.toMillis(count.intervalSeconds()),
+          TimeUnit.SECONDS.toMillis(intervalSeconds),
           countsByTime);
+    }
+
+    /** {@code intervalSeconds} is a power of 2. */
+    private static long countIntervals(AnomalyCount count, long intervalSeconds) {
+      return count.countsBySecond().keySet().stream()
+          .map(second -> second & -intervalSeconds)
+          .distinct()
+          .count();
     }
   }
 
@@ -95,13 +112,41 @@ public record AnomalyTotal(AnomalyType type, long count, boolean exact, List<Gro
         .toList();
   }
 
-  /** Returns a phrase such as {@code 4,413 appends} or {@code at least 1 cycle}. */
+  /**
+   * Returns a total for each cluster, by its name. That is empty in a history that no run recorded.
+   */
+  Map<String, AnomalyTotal> splitByCluster() {
+    Map<String, AnomalyTotal> totals = new LinkedHashMap<>();
+    groups.stream()
+        .collect(
+            groupingBy(
+                group -> Objects.requireNonNullElse(group.cluster(), ""),
+                LinkedHashMap::new,
+                toList()))
+        .forEach(
+            (cluster, parts) ->
+                totals.put(
+                    cluster,
+                    new AnomalyTotal(
+                        type,
+                        parts.stream().mapToLong(Group::count).sum(),
+                        !type.isCycle() && parts.stream().allMatch(Group::exact),
+                        parts)));
+    return totals;
+  }
+
   public String formatTotal() {
-    CountUnit unit = groups.getFirst().unit();
+    return formatAmount(type, count, exact);
+  }
+
+  /** Returns a phrase such as {@code 4,413 appends} or {@code at least 1 cycle}. */
+  static String formatAmount(AnomalyType type, long count, boolean exact) {
     return (exact ? "" : "at least ")
         + formatCount(count)
         + " "
-        + (unit.isCycle() ? "cycle" : unit.name().toLowerCase(Locale.ROOT))
+        + (type.isCycle()
+            ? "cycle"
+            : Keywords.formatKeyword(CountUnit.selectUnit(type, /* isLongCycle= */ false)))
         + (count == 1 ? "" : "s");
   }
 
@@ -127,16 +172,19 @@ public record AnomalyTotal(AnomalyType type, long count, boolean exact, List<Gro
   }
 
   private String formatShares(Function<Group, @Nullable String> labeler) {
-    return Formats.abbreviateList(
-        groups.stream()
+    return formatLargestCounts( groups.stream()
             .filter(group -> labeler.apply(group) != null)
             .collect(
                 groupingBy(
                     group -> Objects.requireNonNull(labeler.apply(group)),
                     LinkedHashMap::new,
-                    summingLong(Group::count)))
-            .entrySet()
-            .stream()
+                    summingLong(Group::count))));
+  }
+
+  /** Returns the labels with their counts, the largest first. */
+  static String formatLargestCounts(Map<String, Long> countsByLabel) {
+    return Formats.abbreviateList(
+        countsByLabel.entrySet().stream()
             .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
             .map(entry -> entry.getKey() + ": " + formatCount(entry.getValue()))
             .toList());

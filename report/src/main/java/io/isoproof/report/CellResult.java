@@ -24,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param results null if the cell has no result. Then {@code kind} is not a verdict of valid
  * @param shortestProofs the shortest proof of each forbidden type, with its path in the cell
+ * @param leadingProof see {@link Report#findLeadingProof}
  */
 public record CellResult(
     Cell cell,
     RunOutcome.Kind kind,
     String reason,
     @Nullable RunResults results,
-    List<ProofFile> shortestProofs) {
+    List<ProofFile> shortestProofs,
+    @Nullable ProofFile leadingProof) {
   /** Returns the result of a new check of the cell's history. */
   public static CellResult createFromReport(Cell cell, CheckReport report) {
     if (report
@@ -46,7 +48,8 @@ public record CellResult(
         report.getKind(),
         report.result().reason(),
         RunResults.summarizeReport(report),
-        report.listShortestProofs());
+        report.listShortestProofs(),
+        report.findLeadingProof().orElse(null));
   }
 
   /** Returns the result of a cell that has none, because of {@code reason}. */
@@ -55,7 +58,7 @@ public record CellResult(
   }
 
   private static CellResult createMissing(Cell cell, RunOutcome.Kind kind, String reason) {
-    return new CellResult(cell, kind, reason, null, List.of());
+    return new CellResult(cell, kind, reason, null, List.of(), null);
   }
 
   /**
@@ -116,7 +119,14 @@ public record CellResult(
           results.outcome(),
           results.reason(),
           results,
-          readShortestProofs(results, directory));
+          readShortestProofs(results, directory),
+          results.incidents().stream()
+              .flatMap(incident -> incident.value().proofs().stream())
+              .limit(1)
+              .filter(results.proofFiles()::containsKey)
+              .flatMap(path -> readProof(directory, path).stream())
+              .findFirst()
+              .orElse(null));
     }
     return switch (kind) {
       case INVALID, UNKNOWN, BAD_INPUT -> createMissing(cell, kind, reason);

@@ -4,6 +4,9 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
+import io.isoproof.run.incident.Incident;
+import io.isoproof.run.incident.Incidents;
+import io.isoproof.run.incident.WorkloadPeriod;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.CheckOutcome;
@@ -11,9 +14,12 @@ import io.isoproof.run.outcome.ProofClusters;
 import io.isoproof.run.outcome.ProofShapes;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ClusterNames;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -33,19 +39,32 @@ public record CheckReport(
     CheckOutcome outcome,
     RunLog runLog,
     @Nullable SkewBound skewBound,
+    WorkloadPeriod period,
+    Incidents incidents,
     Set<String> reservedPaths)
     implements Report {
   public CheckReport(String historyPath, HistorySource history, CheckResult result, RunLog runLog) {
+    this(historyPath, history, result, runLog, WorkloadPeriod.measurePeriod(runLog, history));
+  }
+
+  private CheckReport(
+      String historyPath,
+      HistorySource history,
+      CheckResult result,
+      RunLog runLog,
+      WorkloadPeriod period) {
     this(
         historyPath,
         CheckOutcome.decideOutcome(result, runLog),
         runLog,
         SkewBound.summarizeMeasurements(history, result).orElse(null),
+        period,
+        new Incidents(result, runLog, period),
         Set.of());
   }
 
   public CheckReport withReservedPaths(Set<String> paths) {
-    return new CheckReport(historyPath, outcome, runLog, skewBound, paths);
+    return new CheckReport(historyPath, outcome, runLog, skewBound, period, incidents, paths);
   }
 
   @Override
@@ -121,6 +140,22 @@ public record CheckReport(
                 .findRunStart()
                 .map(start -> start.configuration().database().formatClusterName(index))
                 .orElse(null));
+  }
+
+  @Override
+  public List<CellScoped<Incident>> listIncidents() {
+    Iterator<ProofFile> files = listProofFiles().iterator();
+    Map<Proof, String> pathsByProof = new IdentityHashMap<>();
+    result().proofs().values().stream()
+        .flatMap(List::stream)
+        .forEach(proof -> pathsByProof.put(proof, files.next().path()));
+    return CellScoped.wrapValues(
+        incidents.listIncidents(proof -> Objects.requireNonNull(pathsByProof.get(proof))));
+  }
+
+  @Override
+  public List<ProofFile> listAvailableProofs() {
+    return listProofFiles();
   }
 
   @Override

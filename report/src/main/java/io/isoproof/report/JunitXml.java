@@ -1,6 +1,7 @@
 package io.isoproof.report;
 
 import io.isoproof.checker.CheckResult;
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome;
@@ -13,10 +14,12 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.xml.stream.XMLOutputFactory;
@@ -37,14 +40,14 @@ public final class JunitXml {
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-  private enum Status {
+  enum Status {
     PASSED,
     SKIPPED,
     FAILURE,
     ERROR
   }
 
-  private record TestCase(String name, Status status, String message, String detail) {}
+  record TestCase(String name, Status status, String message, String detail) {}
 
   /** When a run started, and the duration of its workload. */
   private record Timing(@Nullable Long startTimeMillis, long durationMillis) {
@@ -60,6 +63,7 @@ public final class JunitXml {
 
   public static String formatReport(Report report) {
     List<TestCase> testCases = new ArrayList<>(List.of(createVerdictCase(report)));
+    testCases.addAll(AnomalyCases.createCases(report));
     if (report.isRun()) {
       testCases.add(createFaultCase(report.listStuckFaults()));
     }
@@ -133,7 +137,15 @@ public final class JunitXml {
     report
         .describeAnomalyTotals()
         .forEach((label, total) -> detail.append(label).append(": ").append(total).append('\n'));
-    report.listShortestProofs().forEach(file -> detail.append(report.explainProof(file)));
+    report.listIncidentRows().stream()
+        .limit(1)
+        .forEach(row -> detail.append(row.formatText("  ")).append('\n'));
+    Set<AnomalyType> explainedTypes = EnumSet.noneOf(AnomalyType.class);
+    for (ProofFile file : report.listProofsByIncident()) {
+      if (explainedTypes.add(file.proof().type())) {
+        detail.append(report.explainProof(file));
+      }
+    }
     report
         .findDetails()
         .map(UnplannedEvents::describeEvents)

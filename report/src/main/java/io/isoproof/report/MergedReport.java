@@ -8,6 +8,7 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ViolatedModels;
+import io.isoproof.run.incident.Incident;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.state.RunManifest;
 import java.util.ArrayList;
@@ -199,6 +200,38 @@ public final class MergedReport implements Report {
     return AnomalyTotal.mergeTotals(
         streamResults().flatMap(cell -> cell.anomalyCounts().stream()),
         cells.stream().allMatch(CellResult::hasResults) && result.gaps().isEmpty());
+  }
+
+  @Override
+  public List<CellScoped<Incident>> listIncidents() {
+    return cells.stream()
+        .flatMap(MergedReport::streamIncidents)
+        .sorted(Comparator.comparing(CellScoped::value, Incident.ORDER))
+        .toList();
+  }
+
+  private static Stream<CellScoped<Incident>> streamIncidents(CellResult cell) {
+    return cell.findResults().map(RunResults::incidents).orElse(List.of()).stream()
+        .map(CellScoped::value)
+        .map(
+            incident ->
+                incident.withProofs(incident.proofs().stream().map(cell::resolvePath).toList()))
+        .map(incident -> new CellScoped<>(cell.cell().name(), incident));
+  }
+
+  @Override
+  public List<ProofFile> listAvailableProofs() {
+    return Stream.concat(
+            proofFiles.stream(),
+            cells.stream()
+                .flatMap(
+                    cell ->
+                        Stream.ofNullable(cell.leadingProof())
+                            .map(
+                                file ->
+                                    new ProofFile(cell.resolvePath(file.path()), file.proof()))))
+        .distinct()
+        .toList();
   }
 
   @Override

@@ -3,13 +3,16 @@ package io.isoproof.report;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.explain.ProofExplainer;
+import io.isoproof.run.incident.Incident;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ClusterNames;
 import io.isoproof.run.schedule.Keywords;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +46,12 @@ public interface Report {
 
   /** Returns the counts of the anomalies that the checked models forbid, the largest first. */
   List<AnomalyTotal> listAnomalyTotals();
+
+  /** Returns the incidents in {@link Incident#ORDER}. */
+  List<CellScoped<Incident>> listIncidents();
+
+  /** Returns {@link #listProofFiles}, and in a run with cells, each cell's leading proof. */
+  List<ProofFile> listAvailableProofs();
 
   /** Returns the names of the clusters of the proof, or none unless the run has several. */
   List<String> listClusterNames(ProofFile file);
@@ -89,10 +98,34 @@ public interface Report {
     return listFaults().stream().filter(fault -> fault.state() == FaultState.STUCK).toList();
   }
 
-  /** Returns the first of the forbidden anomalies that have the fewest transactions. */
-  default Optional<ProofFile> findShortestProof() {
-    return listProofFiles().stream()
-        .min(Comparator.comparingInt(file -> file.proof().transactions().size()));
+  /** Returns the incidents with their numbers, which are the same in every format. */
+  default List<IncidentRow> listIncidentRows() {
+    boolean namesClusters = !listClusters().isEmpty();
+    List<IncidentRow> rows = new ArrayList<>();
+    listIncidents()
+        .forEach(
+            incident ->
+                rows.add(new IncidentRow(rows.size() + 1, incident.value(), namesClusters)));
+    return rows;
+  }
+
+  /** Returns {@link #listAvailableProofs} in the order of their incidents, and then by length. */
+  default List<ProofFile> listProofsByIncident() {
+    Map<String, Integer> indexesByPath = new HashMap<>();
+    listIncidents().stream()
+        .flatMap(incident -> incident.value().proofs().stream())
+        .forEach(path -> indexesByPath.put(path, indexesByPath.size()));
+    return listAvailableProofs().stream()
+        .sorted(
+            Comparator.comparingInt(
+                    (ProofFile file) -> indexesByPath.getOrDefault(file.path(), Integer.MAX_VALUE))
+                .thenComparingInt(file -> file.proof().transactions().size()))
+        .toList();
+  }
+
+  /** Returns the proof that every format shows first. */
+  default Optional<ProofFile> findLeadingProof() {
+    return listProofsByIncident().stream().findFirst();
   }
 
   /** Returns the shortest proof of each forbidden type. */

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.api.FaultEffect;
 import io.isoproof.checker.CountUnit;
 import io.isoproof.checker.Verdict;
+import io.isoproof.run.incident.Incident;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.Keywords;
 import java.io.IOException;
@@ -28,6 +29,7 @@ final class ResultsKeywords {
     addEnum(module, Kind.class, Keywords::formatKeyword);
     addEnum(module, CountUnit.class, Keywords::formatKeyword);
     addEnum(module, FaultEffect.class, Keywords::formatKeyword);
+    addEnum(module, Incident.WriteTiming.class, Keywords::formatKeyword);
     return module;
   }
 

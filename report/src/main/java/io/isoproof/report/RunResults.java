@@ -8,6 +8,7 @@ import io.isoproof.checker.Verdict;
 import io.isoproof.history.Gap;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.run.incident.Incident;
 import io.isoproof.run.outcome.RunOutcome;
 import java.util.Collection;
 import java.util.Comparator;
@@ -36,6 +37,7 @@ public record RunResults(
     Map<ConsistencyModel, Verdict> modelVerdicts,
     List<AnomalyType> permittedAnomalyTypes,
     List<AnomalyTotal> anomalyCounts,
+    List<CellScoped<Incident>> incidents,
     List<Gap> gaps,
     CheckStatistics statistics,
     @JsonUnwrapped @Nullable RunDetails details,
@@ -61,6 +63,7 @@ public record RunResults(
         result.modelVerdicts(),
         sortByName(result.permittedProofs().keySet()),
         report.listAnomalyTotals(),
+        report.listIncidents(),
         result.gaps(),
         result.statistics(),
         report.findDetails().orElse(null),

@@ -12,9 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Formats the verdict and the shortest anomaly for a terminal. One thread owns an instance. */
+/**
+ * Formats the verdict, the first incidents and one proof for a terminal. One thread owns an
+ * instance.
+ */
 public final class TextReport {
   private static final int MAX_LISTED_GAPS = 10;
+  private static final int MAX_LISTED_INCIDENTS = 3;
 
   private final List<String> lines = new ArrayList<>();
 
@@ -32,7 +36,8 @@ public final class TextReport {
           .filter(check -> check.hasFailed() && !report.result().reason().contains(check.detail()))
           .forEach(check -> text.lines.add("  Failed " + check.name() + ": " + check.detail()));
     }
-    report.findShortestProof().ifPresent(file -> text.addAnomaly(report, file, outputDirectory));
+    text.addIncidents(report.listIncidentRows());
+    report.findLeadingProof().ifPresent(file -> text.addAnomaly(report, file, outputDirectory));
     if (outputDirectory != null) {
       text.lines.add("Results: " + outputDirectory);
     }
@@ -90,8 +95,26 @@ public final class TextReport {
     stuckFaults.forEach(fault -> lines.add("  " + Formats.describeStuckFault(fault)));
   }
 
+  private void addIncidents(List<IncidentRow> rows) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    lines.add("");
+    rows.stream().limit(MAX_LISTED_INCIDENTS).forEach(row -> lines.add(row.formatText("  ")));
+    if (rows.size() > MAX_LISTED_INCIDENTS) {
+      lines.add(
+          "The report and the JSON output list all " + formatCount(rows.size()) + " incidents.");
+    }
+    if (rows.stream().limit(MAX_LISTED_INCIDENTS).anyMatch(row -> row.incident().fault() != null)) {
+      lines.add(IncidentRow.CAVEAT);
+    }
+  }
+
   private void addAnomaly(Report report, ProofFile file, @Nullable Path outputDirectory) {
     lines.add("");
+    report.listIncidentRows().stream()
+        .filter(row -> row.incident().proofs().contains(file.path()))
+        .forEach(row -> lines.add("From incident " + row.number() + ":"));
     lines.add(report.explainProof(file));
     if (outputDirectory != null) {
       lines.add("Verify: " + file.formatVerifyCommand(outputDirectory, report.historyPath()));

@@ -15,7 +15,8 @@ public final class TimeHistogram {
   /** The second of a transaction without a wall time. No shift changes it. */
   static final long UNKNOWN_SECOND = -1;
 
-  static final int MAX_INTERVAL_COUNT = 128;
+  /** Two hours of anomalies have intervals of 8 s, which is about the duration of a fault. */
+  static final int MAX_INTERVAL_COUNT = 1024;
 
   /** The keys are {@code second >> shift}. */
   private Long2LongOpenHashMap counts = new Long2LongOpenHashMap(2);

@@ -68,6 +68,12 @@ public final class TransactionOrigins {
     return wallMicros < 0 ? TimeHistogram.UNKNOWN_SECOND : wallMicros / MICROS_PER_SECOND;
   }
 
+  /** Returns the second in which the transaction started, or a negative one if that is unknown. */
+  public long getSecond(long rank) {
+    Block block = loadBlockOf(rank);
+    return block.seconds().get((int) (rank - block.baseRank()));
+  }
+
   Block loadBlockOf(long rank) {
     storage.pageLimiter().limitMappedPages();
     int blockIndex = clusters.findBlockIndex(rank);

@@ -1,51 +1,78 @@
 package io.isoproof.report.html;
 
-import io.isoproof.history.Timing;
+import io.isoproof.checker.AnomalyCount;
 import io.isoproof.proof.AnomalyType;
-import io.isoproof.proof.Claim;
-import io.isoproof.proof.Proof;
+import io.isoproof.report.AnomalyTotal;
 import io.isoproof.report.CheckReport;
-import io.isoproof.report.ProofFile;
-import io.isoproof.report.html.Plot.Series;
-import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
-/** Plots when the reported examples of each forbidden anomaly type occurred. */
+/** Plots the counts of each forbidden anomaly type, by the time of the writes. */
 final class AnomalyPlot {
+  private static final List<String> COLORS =
+      List.of("red", "blue", "amber", "purple", "green", "gray");
+
   private AnomalyPlot() {}
 
   static Plot createPlot(CheckReport report, TimeAxis axis) {
-    List<Proof> proofs =
-        report.listProofFiles().stream()
-            .map(ProofFile::proof)
-            .filter(proof -> findWallMicros(proof) != Timing.UNKNOWN)
-            .sorted(Comparator.comparingLong(AnomalyPlot::findWallMicros))
-            .toList();
-    List<AnomalyType> types = proofs.stream().map(Proof::type).distinct().sorted().toList();
+    List<AnomalyCount> counts = report.result().anomalyCounts();
+    long intervalSeconds = counts.stream().mapToLong(AnomalyCount::intervalSeconds).max().orElse(1);
+    NavigableMap<Long, Map<AnomalyType, Long>> countsBySecond = sumCounts(counts, intervalSeconds);
+    while (countsBySecond.size() > Limits.MAX_PLOT_POINTS) {
+      intervalSeconds *= 2;
+      countsBySecond = sumCounts(counts, intervalSeconds);
+    }
+    return createPlot(
+        countsBySecond,
+        intervalSeconds,
+        report.listAnomalyTotals().stream().map(AnomalyTotal::type).toList(),
+        axis);
+  }
+
+  private static Plot createPlot(
+      NavigableMap<Long, Map<AnomalyType, Long>> countsBySecond,
+      long intervalSeconds,
+      List<AnomalyType> types,
+      TimeAxis axis) {
+    List<Map<AnomalyType, Long>> points = List.copyOf(countsBySecond.values());
     return new Plot(
-        "Anomalies (the reported examples, not every occurrence)",
-        Plot.Style.MARKERS,
-        proofs.stream().map(proof -> axis.toSeconds(findWallMicros(proof))).toList(),
+        "Anomalies a second, by the time of the write",
+        Plot.Style.STEPS,
+        countsBySecond.keySet().stream().map(second -> axis.toSeconds(second * 1_000_000)).toList(),
         types.stream()
             .map(
                 type ->
-                    Series.create(
+                    Plot.Series.create(
                         type.toString(),
-                        "red",
-                        proofs,
-                        proof -> proof.type() == type ? types.indexOf(type) : Double.NaN))
+                        COLORS.get(types.indexOf(type) % COLORS.size()),
+                        points,
+                        point -> (double) point.getOrDefault(type, 0L) / intervalSeconds))
             .toList());
   }
 
-  /** Returns the start of the first transaction; for a lost write, of the writer. */
-  private static long findWallMicros(Proof proof) {
-    return proof.transactions().stream()
-        .filter(
-            transaction ->
-                !(proof.claim() instanceof Claim.LostWrite lost)
-                    || lost.writer() == transaction.rank())
-        .mapToLong(transaction -> transaction.timing().wallStartMicros())
-        .findFirst()
-        .orElse(Timing.UNKNOWN);
+  /**
+   * {@code intervalSeconds} is a power of 2. An empty interval precedes and follows each other one.
+   */
+  private static NavigableMap<Long, Map<AnomalyType, Long>> sumCounts(
+      List<AnomalyCount> counts, long intervalSeconds) {
+    NavigableMap<Long, Map<AnomalyType, Long>> countsBySecond = new TreeMap<>();
+    for (AnomalyCount count : counts) {
+      count
+          .countsBySecond()
+          .forEach(
+              (second, value) ->
+                  countsBySecond
+                      .computeIfAbsent(
+                          second & -intervalSeconds, _ -> new EnumMap<>(AnomalyType.class))
+                      .merge(count.type(), value, Long::sum));
+    }
+    for (long second : List.copyOf(countsBySecond.keySet())) {
+      countsBySecond.putIfAbsent(second - intervalSeconds, Map.of());
+      countsBySecond.putIfAbsent(second + intervalSeconds, Map.of());
+    }
+    return countsBySecond;
   }
 }

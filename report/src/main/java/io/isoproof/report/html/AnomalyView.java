@@ -6,15 +6,19 @@ import io.isoproof.proof.explain.Explanation;
 import io.isoproof.proof.explain.Explanation.LabelledTransaction;
 import io.isoproof.proof.explain.Sentence;
 import io.isoproof.proof.explain.Span;
+import io.isoproof.report.IncidentRow;
 import io.isoproof.report.ProofFile;
+import io.isoproof.run.incident.ProofWrites;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** One anomaly as the templates show it. */
 public record AnomalyView(
     ProofFile file,
+    @Nullable IncidentRow incident,
     Explanation explanation,
     String verifyCommand,
     TimeAxis axis,
@@ -61,10 +65,17 @@ public record AnomalyView(
         : start + String.format(Locale.ROOT, " for %,.1f ms", timing.latencyMicros() / 1e3);
   }
 
-  /** Describes the faults that were active between the first start and the last end. */
+  /**
+   * Describes the faults that were active during the write, or during a cycle without its sweep.
+   */
   public String describeActiveFaults() {
+    ProofTransaction writer = ProofWrites.selectWriter(file.proof());
     LongSummaryStatistics times =
         file.proof().transactions().stream()
+            .filter(
+                transaction ->
+                    transaction.rank() == writer.rank()
+                        || (file.proof().type().isCycle() && !transaction.sweep()))
             .map(ProofTransaction::timing)
             .filter(timing -> timing.wallStartMicros() != Timing.UNKNOWN)
             .flatMapToLong(

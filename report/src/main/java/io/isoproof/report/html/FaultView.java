@@ -62,13 +62,8 @@ public record FaultView(FaultRecord record, TimeAxis axis) {
         record.healedAtMillis() == null ? null : axis.toSeconds(getEndMicros()));
   }
 
-  /** A fault can take effect at any time between its request and its confirmation. */
   private long getStartMicros() {
-    FaultRecord.Timing timing = record.timing();
-    return 1000
-        * (timing == null
-            ? record.intendedAtMillis()
-            : timing.scheduledAtMillis() + timing.requestLatenessMillis());
+    return 1000 * record.computeStartMillis();
   }
 
   private long getEndMicros() {

@@ -20,7 +20,7 @@ public final class HtmlReport {
 
   /** Returns the page for a file in {@code directory}. */
   public static String formatReport(CheckReport report, HistorySource history, Path directory) {
-    TimeAxis axis = TimeAxis.create(report.runLog(), history);
+    TimeAxis axis = new TimeAxis(report.period().startMillis() * 1000);
     List<FaultView> faults =
         report.runLog().getFaults().stream().map(fault -> new FaultView(fault, axis)).toList();
     List<Plot> plots = new ArrayList<>();
@@ -36,7 +36,7 @@ public final class HtmlReport {
         new ReportPage(
             report,
             axis,
-            anomalies.renderGroups(report.listProofFiles()),
+            anomalies.renderGroups(report.listProofsByIncident()),
             anomalies.renderGroups(report.listPermittedProofFiles()),
             faults,
             plots);

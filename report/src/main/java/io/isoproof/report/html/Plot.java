@@ -15,7 +15,7 @@ public record Plot(String title, Style style, List<Double> times, List<Series> s
   public enum Style {
     LINEAR,
     LOGARITHMIC,
-    /** Small integers that hold until the next point. */
+    /** Values that hold until the next point. */
     STEPS,
     /** One row of markers for each series, whose values are its row index. */
     MARKERS

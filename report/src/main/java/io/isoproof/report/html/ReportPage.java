@@ -77,7 +77,7 @@ public record ReportPage(
     // The faults of all clusters together would shade the whole plot.
     List<Integer> clusterIndexes =
         ProofClusters.listClusterIndexes(
-            report.runLog(), report.findShortestProof().map(ProofFile::proof).stream());
+            report.runLog(), report.findLeadingProof().map(ProofFile::proof).stream());
     List<FaultView.Band> bands =
         faults.stream()
             .filter(fault -> fault.affectsAnyCluster(clusterIndexes))

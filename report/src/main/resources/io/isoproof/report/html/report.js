@@ -92,8 +92,8 @@ function getStyleOptions(plot) {
     case "STEPS":
       return {
         height: 130,
-        scale: { range: (_, __, max) => [0, max + 0.5] },
-        axis: { incrs: [1, 2, 5], space: 15 },
+        scale: { range: (_, __, max) => [0, 1.05 * max + 0.25] },
+        axis: { incrs: [0, 1, 2, 3, 4, 5, 6].flatMap((power) => [1, 2, 5].map((digit) => digit * 10 ** power)), space: 15 },
         series: { paths: uPlot.paths.stepped({ align: 1 }), width: 2 },
       };
     case "MARKERS":

@@ -182,6 +182,13 @@ public record FaultRecord(
         parts);
   }
 
+  /** Returns the time of the request. The fault takes effect between that and its confirmation. */
+  public long computeStartMillis() {
+    return timing == null
+        ? intendedAtMillis
+        : timing.scheduledAtMillis() + timing.requestLatenessMillis();
+  }
+
   public List<String> listStuckNodes() {
     return stuckParts.stream().flatMap(part -> part.nodes().stream()).distinct().toList();
   }

@@ -245,6 +245,15 @@ public final class RunLog {
     return Collections.unmodifiableList(phases);
   }
 
+  /** Returns the wall time at which the workload started, or else the run. */
+  public Optional<Long> findWorkloadStartMillis() {
+    return phases.stream()
+        .filter(phase -> phase.phase() == RunPhase.RUNNING)
+        .map(PhaseStarted::timeMillis)
+        .findFirst()
+        .or(() -> findRunStart().map(CoordinatorStarted::timeMillis));
+  }
+
   /** Returns every pass over the plan but the last, in order. Most runs have only one pass. */
   public List<PlanPass> getEndedPasses() {
     return Collections.unmodifiableList(endedPasses);

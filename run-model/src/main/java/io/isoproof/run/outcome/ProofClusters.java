@@ -52,8 +52,12 @@ public final class ProofClusters {
 
   /** Returns the type and the cluster of {@code proof}, which is from a run's history. */
   public static AnnouncedAnomaly createAnnouncement(Proof proof) {
-    return new AnnouncedAnomaly(
-        proof.type().toString(), computeClusterIndex(proof.transactions().getFirst()));
+    return new AnnouncedAnomaly(proof.type().toString(), computeClusterIndex(proof));
+  }
+
+  /** Returns the index of the proof's cluster among those of its run's history. */
+  public static int computeClusterIndex(Proof proof) {
+    return computeClusterIndex(proof.transactions().getFirst());
   }
 
   private static int computeClusterIndex(ProofTransaction transaction) {

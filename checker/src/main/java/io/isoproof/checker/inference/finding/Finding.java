@@ -29,6 +29,15 @@ public record Finding(
     return type == AnomalyType.LOST_WRITE ? other : reader;
   }
 
+  /** Returns the rank of the affected writer, or else of the earliest reader that is known. */
+  public long getWriteRank() {
+    return switch (type) {
+      case LOST_WRITE, G1A, G1B, DIRTY_UPDATE -> other;
+      case INCOMPATIBLE_ORDER -> Math.min(reader, other);
+      default -> reader;
+    };
+  }
+
   public Finding withReader(long newReader) {
     return new Finding(type, key, newReader, other, element, failedWriter);
   }

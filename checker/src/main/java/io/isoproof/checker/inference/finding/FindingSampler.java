@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * instance.
  */
 public final class FindingSampler {
-  private static final int PRECISION_BITS = 4;
-  private static final int BUCKET_COUNT = Long.SIZE << PRECISION_BITS;
+  /** A bucket spans at most a thousandth of its ranks, so that faults rarely share one. */
+  private static final int PRECISION_BITS = 10;
+
+  private static final int MAX_RANK_BITS = 40;
+  private static final int BUCKET_COUNT = (MAX_RANK_BITS - PRECISION_BITS + 1) << PRECISION_BITS;
 
   private final ClusterMap clusters;
 

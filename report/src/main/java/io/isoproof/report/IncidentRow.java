@@ -1,0 +1,78 @@
+package io.isoproof.report;
+
+import io.isoproof.run.incident.Incident;
+import io.isoproof.run.incident.Incident.Anomalies;
+import io.isoproof.run.schedule.Keywords;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The texts of one incident.
+ *
+ * @param number from 1
+ * @param namesClusters whether the run has several clusters
+ */
+public record IncidentRow(int number, Incident incident, boolean namesClusters) {
+  public static final String CAVEAT =
+      "A fault at the time of the writes is a correlation, not a proven cause.";
+
+  /** Returns a phrase for each type, such as {@code lost-write: 148 appends (n1: 148)}. */
+  public List<String> listAnomalies() {
+    return incident.anomalies().stream().map(IncidentRow::formatAnomalies).toList();
+  }
+
+  private static String formatAnomalies(Anomalies anomalies) {
+    String nodes = AnomalyTotal.formatLargestCounts(anomalies.countsByNode());
+    return anomalies.type()
+        + ": "
+        + AnomalyTotal.formatAmount(anomalies.type(), anomalies.count(), anomalies.exact())
+        + (nodes.isEmpty() ? "" : " (" + nodes + ")");
+  }
+
+  /** Returns when the writes started. */
+  public String formatPeriod() {
+    Long startMillis = incident.startMillis();
+    Long endMillis = incident.endMillis();
+    return startMillis == null || endMillis == null
+        ? "at an unrecorded time"
+        : "between " + formatSeconds(startMillis) + " and " + formatSeconds(endMillis);
+  }
+
+  /** Returns how the writes relate to the faults. A history that no run recorded has none. */
+  public String formatFault() {
+    Incident.Fault fault = incident.fault();
+    if (fault == null) {
+      return incident.continuous()
+          ? "continuously" + (incident.cluster() == null ? "" : ", also without a fault")
+          : incident.cluster() == null ? "" : "with no fault at that time";
+    }
+    Long endMillis = fault.endMillis();
+    return "%s %s (%s), from %s%s"
+        .formatted(
+            Keywords.formatKeyword(fault.writes()),
+            fault.id() == null ? "an unplanned stop" : "fault " + fault.id(),
+            fault.description(),
+            formatSeconds(fault.startMillis()),
+            endMillis == null ? " on" : " to " + formatSeconds(endMillis));
+  }
+
+  /** Returns the incident in plain text. Each line but the first starts with {@code indent}. */
+  String formatText(String indent) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Incident "
+            + number
+            + (namesClusters ? " in " + incident.cluster() : "")
+            + ": "
+            + String.join("; ", listAnomalies()));
+    String fault = formatFault();
+    lines.add("Written " + formatPeriod() + (fault.isEmpty() ? "" : ", " + fault));
+    incident.proofs().stream().limit(1).forEach(path -> lines.add("Proof: " + path));
+    return String.join("\n" + indent, lines);
+  }
+
+  private static String formatSeconds(long millis) {
+    return String.format(Locale.ROOT, "%,.1f s", millis / 1e3);
+  }
+}

@@ -1,0 +1,86 @@
+package io.isoproof.run.incident;
+
+import io.isoproof.proof.AnomalyType;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The anomalies of one cluster whose writes share a fault or a period. Each counted anomaly is in
+ * exactly one incident. Times are measured from {@link WorkloadPeriod#startMillis}.
+ *
+ * @param cluster null for a history that no run recorded
+ * @param anomalies the most direct type first, and then the most frequent
+ * @param startMillis no write started earlier. Null if their times are unknown, as is {@code
+ *     endMillis}
+ * @param continuous whether these types occur in most of the run, also without a fault
+ * @param fault a correlation in time, which does not show a cause
+ * @param proofs the paths of its examples, in the order of {@code anomalies}
+ */
+public record Incident(
+    @Nullable String cluster,
+    List<Anomalies> anomalies,
+    @Nullable Long startMillis,
+    @Nullable Long endMillis,
+    boolean continuous,
+    @Nullable Fault fault,
+    List<String> proofs) {
+  /** Lost writes, then other direct anomalies, then cycles. Among each, the largest is first. */
+  public static final Comparator<Incident> ORDER =
+      Comparator.comparingInt(Incident::computeTypeRank)
+          .thenComparing(Comparator.comparingLong(Incident::countMostDirectAnomalies).reversed());
+
+  /**
+   * An incident's anomalies of one type.
+   *
+   * @param exact false if {@code count} is a lower bound
+   * @param countsByNode the largest first. It omits writes whose node is not recorded
+   */
+  public record Anomalies(
+      AnomalyType type, long count, boolean exact, Map<String, Long> countsByNode) {
+    static final Comparator<Anomalies> ORDER =
+        Comparator.comparingInt((Anomalies anomalies) -> rankType(anomalies.type))
+            .thenComparing(Comparator.comparingLong(Anomalies::count).reversed());
+  }
+
+  /**
+   * A fault of the schedule, or an unplanned stop of a node.
+   *
+   * @param id null for an unplanned stop
+   * @param endMillis null if the fault is stuck
+   * @param writes when the incident's writes happened, relative to the fault
+   */
+  public record Fault(
+      @Nullable Integer id,
+      String description,
+      long startMillis,
+      @Nullable Long endMillis,
+      WriteTiming writes) {}
+
+  /** The time of an incident's writes, relative to its fault. */
+  public enum WriteTiming {
+    BEFORE,
+    DURING,
+    AFTER
+  }
+
+  public Incident withProofs(List<String> paths) {
+    return new Incident(cluster, anomalies, startMillis, endMillis, continuous, fault, paths);
+  }
+
+  private int computeTypeRank() {
+    return rankType(anomalies.getFirst().type());
+  }
+
+  private long countMostDirectAnomalies() {
+    return anomalies.stream()
+        .filter(part -> rankType(part.type()) == computeTypeRank())
+        .mapToLong(Anomalies::count)
+        .sum();
+  }
+
+  private static int rankType(AnomalyType type) {
+    return type == AnomalyType.LOST_WRITE ? 0 : type.isCycle() ? 2 : 1;
+  }
+}
