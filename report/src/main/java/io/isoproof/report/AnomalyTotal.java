@@ -172,7 +172,8 @@ public record AnomalyTotal(AnomalyType type, long count, boolean exact, List<Gro
   }
 
   private String formatShares(Function<Group, @Nullable String> labeler) {
-    return formatLargestCounts( groups.stream()
+    return formatLargestCounts(
+        groups.stream()
             .filter(group -> labeler.apply(group) != null)
             .collect(
                 groupingBy(

@@ -98,6 +98,8 @@ class BrowserTest {
 
     assertThat(readFirstScreen("#verdict")).isEqualTo("Invalid");
     assertThat(readFirstScreen("header")).contains("G-single-item");
+    assertThat(readFirstScreen("#incident-1")).contains("G-single-item", "during fault 1");
+    browser.findElement(By.cssSelector("#incident-1 a")).click();
     assertThat(readFirstScreen("#G-single-item svg")).contains("T1", "T2", "did not see");
   }
 

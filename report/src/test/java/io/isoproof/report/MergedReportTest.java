@@ -51,6 +51,7 @@ class MergedReportTest {
   enum CellState {
     VALID,
     INVALID,
+    INVALID_TWICE,
     GAP,
     STUCK,
     UNHEALTHY,
@@ -279,6 +280,25 @@ class MergedReportTest {
             "Clock-skew bound", "median 2.00 ms, widest 5.00 ms, each the highest of any cell");
   }
 
+  @Test
+  void incidentsOfAllCellsAreInOneOrder() throws IOException {
+    MergedReport report = mergeCells(CellState.INVALID, CellState.VALID, CellState.INVALID_TWICE);
+
+    JsonNode incidents = readResults(directory).get("incidents");
+    assertThat(incidents.findValuesAsText("cell")).containsExactly("cell3", "cell1");
+    String proofPath = incidents.at("/0/proofs/0").asText();
+    assertThat(directory.resolve(proofPath)).exists().startsWith(directory.resolve("cells/cell3"));
+    assertThat(TextReport.formatReport(report, directory))
+        .containsSubsequence(
+            "Incident 1 in c3: G-single-item: at least 2 cycles",
+            "Proof: " + proofPath,
+            "From incident 1:\nIn cluster c3:");
+    assertThat(readSuite().select("testcase[name^=no]").eachAttr("name"))
+        .containsExactly("no G-single-item in c3", "no G-single-item in c1");
+    String[] link = readPage().select("#incident-1 a").attr("href").split("#", 2);
+    assertThat(Jsoup.parse(directory.resolve(link[0])).getElementById(link[1])).isNotNull();
+  }
+
   private MergedReport mergeCells(CellState... states) throws IOException {
     List<Cell> cells =
         IntStream.rangeClosed(1, states.length)
@@ -345,6 +365,8 @@ class MergedReportTest {
             .addTransactions(state.name().startsWith("INVALID") ? READ_SKEW : SERIAL);
     return switch (state) {
       case GAP -> fixture.addGap();
+      case INVALID_TWICE ->
+          fixture.addTransactions("[:append 3 1] [:append 4 2]", "[:r 3 []] [:r 4 [2]]");
       case UNREAD_APPENDS ->
           fixture.addTransactions(
               "[:append 11 1] [:append 12 1] [:r 13 []]",

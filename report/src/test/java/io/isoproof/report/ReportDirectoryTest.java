@@ -142,7 +142,7 @@ class ReportDirectoryTest {
 
     new RunFixture().addTransactions(READ_SKEW).writeReport(directory);
     ReportDirectory.ensureError(directory, "timeout");
-    assertThat(readSuite().getAttribute("failures")).isEqualTo("1");
+    assertThat(readSuite().getAttribute("failures")).isEqualTo("2");
   }
 
   @Test
@@ -172,7 +172,7 @@ class ReportDirectoryTest {
     assertThat(countProblems(new RunFixture().addTransactions(SERIAL)))
         .isEqualTo("0 failures, 0 errors");
     assertThat(countProblems(new RunFixture().addTransactions(READ_SKEW)))
-        .isEqualTo("1 failures, 0 errors");
+        .isEqualTo("2 failures, 0 errors");
     assertThat(countProblems(new RunFixture().addTransactions(SERIAL).addGap()))
         .isEqualTo("0 failures, 1 errors");
     assertThat(countProblems(new RunFixture().addTransactions(SERIAL).addStuckFault("n1", "undo")))

@@ -26,9 +26,9 @@ final class IntervalGrouper {
   private static final long MAX_BURST_GAP_SECONDS = 5;
 
   private static final int MIN_PART_COUNT = 10;
-private static final int MAX_PART_COUNT = 10_000;
-private static final int MEAN_COUNT_PER_PART = 5;
-private static final int INTERVALS_PER_PART = 8;
+  private static final int MAX_PART_COUNT = 10_000;
+  private static final int MEAN_COUNT_PER_PART = 5;
+  private static final int INTERVALS_PER_PART = 8;
   private static final int MIN_UNDISRUPTED_PART_COUNT = 3;
 
   /**
@@ -149,7 +149,8 @@ private static final int INTERVALS_PER_PART = 8;
     for (int earlier = index - 1;
         own.isPresent() && earlier >= 0 && nearest.get(earlier).equals(own);
         earlier--) {
-      if (intervals.get(earlier).startSecond() * 1000 >= own.get().startMillis() && intervals.get(earlier).getEndSecond() * 1000 <= own.get().endMillis()) {
+      if (intervals.get(earlier).startSecond() * 1000 >= own.get().startMillis()
+          && intervals.get(earlier).getEndSecond() * 1000 <= own.get().endMillis()) {
         return true;
       }
     }
@@ -165,7 +166,10 @@ private static final int INTERVALS_PER_PART = 8;
     int partCount = selectPartCount(undisrupted);
     List<Double> rates = new ArrayList<>();
     int index = 0;
-    List<CountedInterval> ordered = undisrupted.stream().sorted(Comparator.comparingLong(CountedInterval::getMiddleSecond)).toList();
+    List<CountedInterval> ordered =
+        undisrupted.stream()
+            .sorted(Comparator.comparingLong(CountedInterval::getMiddleSecond))
+            .toList();
     for (int part = 0; part < partCount; part++) {
       long from = startSecond + durationSeconds * part / partCount;
       long to = startSecond + durationSeconds * (part + 1) / partCount;
@@ -187,9 +191,18 @@ private static final int INTERVALS_PER_PART = 8;
    * independent anomalies do not.
    */
   private int selectPartCount(List<CountedInterval> undisrupted) {
-    long intervalSeconds = undisrupted.stream().mapToLong(interval -> interval.group().intervalSeconds()).max().orElse(1);
+    long intervalSeconds =
+        undisrupted.stream()
+            .mapToLong(interval -> interval.group().intervalSeconds())
+            .max()
+            .orElse(1);
     long minPartSeconds = intervalSeconds == 1 ? 1 : INTERVALS_PER_PART * intervalSeconds;
-    return Math.clamp(Math.min(CountedInterval.sumCounts(undisrupted) / MEAN_COUNT_PER_PART, (endSecond - startSecond) / minPartSeconds), MIN_PART_COUNT, MAX_PART_COUNT);
+    return Math.clamp(
+        Math.min(
+            CountedInterval.sumCounts(undisrupted) / MEAN_COUNT_PER_PART,
+            (endSecond - startSecond) / minPartSeconds),
+        MIN_PART_COUNT,
+        MAX_PART_COUNT);
   }
 
   /** Returns the time near {@code disruption}, or that of its intervals if they are longer. */
