@@ -145,7 +145,7 @@ public record CheckReport(
   @Override
   public List<CellScoped<Incident>> listIncidents() {
     Iterator<ProofFile> files = listProofFiles().iterator();
-    Map<Proof, String> pathsByProof = new IdentityHashMap<>();
+    IdentityHashMap<Proof, String> pathsByProof = new IdentityHashMap<>();
     result().proofs().values().stream()
         .flatMap(List::stream)
         .forEach(proof -> pathsByProof.put(proof, files.next().path()));
