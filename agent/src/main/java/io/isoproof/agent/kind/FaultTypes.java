@@ -12,11 +12,17 @@ public final class FaultTypes {
   public static final FaultType PARTITION = new PartitionFault();
   public static final FaultType PACKET_LOSS = new PacketLossFault();
   public static final FaultType CLOCK_OFFSET = new ClockOffsetFault();
+  public static final FaultType POWER_LOSS = new PowerLossFault();
 
   public static final List<FaultType> BUILT_IN =
-      List.of(CRASH, RESTART, PAUSE, PARTITION, PACKET_LOSS, CLOCK_OFFSET);
+      List.of(CRASH, RESTART, PAUSE, PARTITION, PACKET_LOSS, CLOCK_OFFSET, POWER_LOSS);
 
   private FaultTypes() {}
+
+  /** Returns whether a fault of {@code kind} needs each node's directory to be a volume. */
+  public static boolean requiresVolume(String kind) {
+    return findBuiltInType(kind).filter(VolumeFault.class::isInstance).isPresent();
+  }
 
   public static Optional<FaultType> findBuiltInType(String kind) {
     return BUILT_IN.stream().filter(type -> type.getName().equals(kind)).findFirst();

@@ -22,18 +22,22 @@ public record RunDescription(String runId, TestConfiguration configuration, Plac
   /** Like {@link #createAssignment(Map)}, for a fleet's agents. */
   public RunAssignment createAssignment(
       Map<String, String> options, List<OptionRequirement> optionRequirements) {
-    boolean offsetsClocks =
+    List<String> kinds =
         configuration.generateSchedule().stream()
-            .anyMatch(fault -> fault.specification().hasType(FaultTypes.CLOCK_OFFSET));
+            .map(fault -> fault.specification().kind())
+            .distinct()
+            .toList();
     return new RunAssignment(
         configuration.database().plugin(),
         new Cluster(runId, listNodes(), options),
         placement.listRecorderAddresses(),
-        offsetsClocks,
+        kinds.contains(FaultTypes.CLOCK_OFFSET.getName()),
         configuration.database().clusterOptions(),
         configuration.health().logPatterns(),
         optionRequirements,
-        0);
+        kinds.stream().anyMatch(FaultTypes::requiresVolume)
+            ? configuration.database().volumeBytes()
+            : 0);
   }
 
   private List<Node> listNodes() {

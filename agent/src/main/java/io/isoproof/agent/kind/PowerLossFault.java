@@ -1,0 +1,35 @@
+package io.isoproof.agent.kind;
+
+import io.isoproof.api.FaultContext;
+import io.isoproof.api.FaultEffect;
+import java.io.IOException;
+
+/** Kills a node, and discards what it has not synced. */
+final class PowerLossFault extends VolumeFault {
+  @Override
+  public String getName() {
+    return "power-loss";
+  }
+
+  @Override
+  public FaultEffect getEffect() {
+    return FaultEffect.STOPS_NODE;
+  }
+
+  @Override
+  public String applyFault(FaultContext context) throws IOException {
+    String evidence = context.killNode();
+    if (isNodeAlive(context)) {
+      throw new IOException("it is starting");
+    }
+    return evidence + ", and " + getVolume(context).discardUnsyncedWrites();
+  }
+
+  @Override
+  public String undoFault(FaultContext context) throws IOException {
+    if (!isNodeAlive(context)) {
+      getVolume(context).restoreVolume();
+    }
+    return "";
+  }
+}
