@@ -1,5 +1,6 @@
 package io.isoproof.api;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class ListScan {
   private final MicroOperation.Read[] reads;
   private final long[] keys;
   private final boolean[] visited;
+  private final List<MicroOperation.Read> extraRows = new ArrayList<>();
   private int nextIndex;
   private @Nullable String unexpectedKey;
 
@@ -29,13 +31,12 @@ public final class ListScan {
    * @param transaction reads one or more distinct keys, and does nothing else
    */
   public ListScan(Transaction transaction) {
-    List<MicroOperation> operations = transaction.getOperations();
-    if (operations.isEmpty() || !transaction.isReadOnly()) {
-      throw new IllegalArgumentException("transaction must have one or more reads, and no append");
-    }
+    this(transaction, sortReads(transaction));
+  }
+
+  private ListScan(Transaction transaction, MicroOperation.Read[] sortedReads) {
     this.transaction = transaction;
-    reads = operations.toArray(new MicroOperation.Read[0]);
-    Arrays.sort(reads, Comparator.comparingLong(MicroOperation.Read::key));
+    reads = sortedReads;
     keys = new long[reads.length];
     visited = new boolean[reads.length];
     for (int index = 0; index < keys.length; index++) {
@@ -44,6 +45,37 @@ public final class ListScan {
         throw new IllegalArgumentException("transaction reads key " + keys[index] + " twice");
       }
     }
+  }
+
+  private static MicroOperation.Read[] sortReads(Transaction transaction) {
+    List<MicroOperation> operations = transaction.getOperations();
+    if (operations.isEmpty() || !transaction.isReadOnly()) {
+      throw new IllegalArgumentException("transaction must have one or more reads, and no append");
+    }
+    MicroOperation.Read[] reads = operations.toArray(new MicroOperation.Read[0]);
+    Arrays.sort(reads, Comparator.comparingLong(MicroOperation.Read::key));
+    return reads;
+  }
+
+  /**
+   * Returns one or two scans to run instead of this one. Each has only keys of the {@link
+   * IndexTable}, or none.
+   */
+  public List<ListScan> splitByTable() {
+    for (long key : keys) {
+      if (IndexTable.containsKey(key) != IndexTable.containsKey(keys[0])) {
+        return List.of(selectTable(false), selectTable(true));
+      }
+    }
+    return List.of(this);
+  }
+
+  private ListScan selectTable(boolean isIndexTable) {
+    return new ListScan(
+        transaction,
+        Arrays.stream(reads)
+            .filter(read -> IndexTable.containsKey(read.key()) == isIndexTable)
+            .toArray(MicroOperation.Read[]::new));
   }
 
   /** Returns the transaction, for {@link Transaction#setNode} and the like. */
@@ -76,29 +108,25 @@ public final class ListScan {
 
   /** Visits an intact row, without copying {@code elements}. */
   public void visitList(long key, long[] elements) {
-    MicroOperation.Read read = visitRow(key);
-    if (read != null) {
-      read.setResult(elements);
-    }
+    visitRow(key).setResult(elements);
   }
 
   /**
-   * Visits a row, and returns the read on which the caller must set its list or report corruption.
-   * Returns null if the row is to be skipped, because {@code key} was not requested or has a row
-   * already. The scan reports such rows as corruption itself, but for those of a dense range.
+   * Visits a row, and returns the read on which to set its list or to report corruption. Pass every
+   * row: a second one for a key, or one that the query did not select, becomes corruption.
    */
-  public MicroOperation.@Nullable Read visitRow(long key) {
+  public MicroOperation.Read visitRow(long key) {
     int index = findIndex(key);
     if (index < 0) {
       if (!isDenseRange() || key < getFirstKey() || key > getLastKey()) {
         visitUnexpectedKey(key);
       }
-      return null;
+      return new MicroOperation.Read(key);
     }
     nextIndex = index + 1;
     if (visited[index]) {
-      reads[index].reportCorruption("the key has a second row");
-      return null;
+      extraRows.add(new MicroOperation.Read(key));
+      return extraRows.getLast();
     }
     visited[index] = true;
     return reads[index];
@@ -117,6 +145,10 @@ public final class ListScan {
       if (!visited[index]) {
         reads[index].setResult(NO_ELEMENTS);
       }
+    }
+    for (MicroOperation.Read row : extraRows) {
+      reads[findIndex(row.key())].reportCorruption(
+          "the key has a second row, with " + Arrays.toString(row.getResult()));
     }
     if (unexpectedKey != null) {
       reads[0].reportCorruption("the query returned another key: " + unexpectedKey);

@@ -33,7 +33,7 @@ class ListScanTest {
     scan.finishRows();
 
     assertThat(listResults(scan)).containsExactly(new long[0], new long[] {7, CORRUPT_ELEMENT});
-    assertThat(scan.getTransaction().describeCorruption()).contains("key 2", "second row");
+    assertThat(scan.getTransaction().describeCorruption()).contains("key 2", "second row, with [7]");
   }
 
   @Test
@@ -61,6 +61,22 @@ class ListScanTest {
     assertThat(createScan(10, 14).isDenseRange()).isFalse();
     assertThat(createScan(10).isDenseRange()).isFalse();
     assertThat(createScan(Long.MIN_VALUE, Long.MAX_VALUE).isDenseRange()).isFalse();
+  }
+
+  @Test
+  void splitsKeysOfBothTables() {
+    long indexKey = IndexTable.FIRST_KEY;
+    ListScan scan = createScan(indexKey, indexKey - 1, indexKey + 1);
+
+    List<ListScan> parts = scan.splitByTable();
+    parts.getLast().visitList(indexKey, new long[] {4});
+    parts.forEach(ListScan::finishRows);
+
+    assertThat(parts)
+        .map(ListScan::getKeys)
+        .containsExactly(new long[] {indexKey - 1}, new long[] {indexKey, indexKey + 1});
+    assertThat(listResults(scan)).containsExactly(new long[] {4}, new long[0], new long[0]);
+    assertThat(parts.getLast().splitByTable()).containsExactly(parts.getLast());
   }
 
   @Test

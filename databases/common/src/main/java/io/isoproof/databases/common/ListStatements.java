@@ -1,11 +1,8 @@
 package io.isoproof.databases.common;
 
-import io.isoproof.api.IndexTable;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Query;
 import io.isoproof.api.Transaction;
-import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * The statements on a run's two tables, inside one open database transaction.
@@ -15,22 +12,12 @@ import java.util.stream.Collectors;
 public interface ListStatements<E extends Exception> {
   void appendElement(long key, long value) throws E;
 
-  /** Sets the results of {@code reads}, whose keys are in one table, with one statement. */
-  void readLists(List<MicroOperation.Read> reads) throws E;
+  void readList(MicroOperation.Read read) throws E;
 
   void executeQuery(Query query) throws E;
 
   /** Runs the operations of {@code transaction} in order, with their pauses. */
   default void executeOperations(Transaction transaction) throws E, InterruptedException {
-    if (BulkRead.isBulkRead(transaction)) {
-      for (List<MicroOperation.Read> reads :
-          BulkRead.listReads(transaction).stream()
-              .collect(Collectors.groupingBy(read -> IndexTable.containsKey(read.key())))
-              .values()) {
-        readLists(reads);
-      }
-      return;
-    }
     for (MicroOperation operation : transaction.getOperations()) {
       transaction.pauseBefore(operation);
       switch (operation) {
@@ -38,7 +25,7 @@ public interface ListStatements<E extends Exception> {
         case MicroOperation.Read read -> {
           Query query = read.getQuery();
           if (query == null) {
-            readLists(List.of(read));
+            readList(read);
           } else if (query.startsWith(read)) {
             executeQuery(query);
           }

@@ -1,11 +1,10 @@
 package io.isoproof.databases.common;
 
+import io.isoproof.api.ListScan;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Query;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,23 +23,27 @@ public record StoredRow(@Nullable Object key, @Nullable Object elements) {
   }
 
   /**
-   * Sets the results of {@code reads} from the {@code rows} of one query for their keys. A key
-   * without a row has an empty list.
+   * Sets the result of {@code read} from all {@code rows} of a query for its key. A key without a
+   * row has an empty list.
    */
   public static void setResults(
-      List<MicroOperation.Read> reads, List<StoredRow> rows, ToLongFunction<Object> elementParser) {
-    Map<@Nullable Object, List<StoredRow>> rowsByKey = new HashMap<>();
-    rows.forEach(row -> rowsByKey.computeIfAbsent(row.key, _ -> new ArrayList<>()).add(row));
-    for (MicroOperation.Read read : reads) {
-      List<StoredRow> matches = rowsByKey.getOrDefault(read.key(), List.of());
-      setResult(read, matches.isEmpty() ? List.of() : matches.getFirst().elements, elementParser);
-      if (matches.size() > 1) {
-        read.reportCorruption("the key has a second row, with " + matches.get(1).elements);
+      MicroOperation.Read read, List<StoredRow> rows, ToLongFunction<Object> elementParser) {
+    List<StoredRow> matches = new ArrayList<>();
+    List<@Nullable Object> otherKeys = new ArrayList<>();
+    for (StoredRow row : rows) {
+      if (row.key instanceof Long key && key == read.key()) {
+        matches.add(row);
+      } else {
+        otherKeys.add(row.key);
       }
     }
-    reads.forEach(read -> rowsByKey.remove(read.key()));
-    if (!rowsByKey.isEmpty()) {
-      reads.getFirst().reportCorruption("the query returned other keys: " + rowsByKey.keySet());
+    (matches.isEmpty() ? new StoredRow(read.key(), List.of()) : matches.getFirst())
+        .setResult(read, elementParser);
+    if (matches.size() > 1) {
+      read.reportCorruption("the key has a second row, with " + matches.get(1).elements);
+    }
+    if (!otherKeys.isEmpty()) {
+      read.reportCorruption("the query returned other keys: " + otherKeys);
     }
   }
 
@@ -50,7 +53,7 @@ public record StoredRow(@Nullable Object key, @Nullable Object elements) {
     List<@Nullable Object> corruptKeys = new ArrayList<>();
     for (StoredRow row : rows) {
       if (row.key instanceof Long key) {
-        setResult(query.addRow(key), row.elements, elementParser);
+        row.setResult(query.addRow(key), elementParser);
       } else {
         corruptKeys.add(row.key);
       }
@@ -61,12 +64,20 @@ public record StoredRow(@Nullable Object key, @Nullable Object elements) {
     }
   }
 
-  private static void setResult(
-      MicroOperation.Read read, @Nullable Object value, ToLongFunction<Object> elementParser) {
-    if (value instanceof List<?> list) {
+  /** Gives this row to {@code scan}. */
+  public void addToScan(ListScan scan, ToLongFunction<Object> elementParser) {
+    if (key instanceof Long intactKey) {
+      setResult(scan.visitRow(intactKey), elementParser);
+    } else {
+      scan.visitUnexpectedKey(key);
+    }
+  }
+
+  void setResult(MicroOperation.Read read, ToLongFunction<Object> elementParser) {
+    if (elements instanceof List<?> list) {
       read.parseResult(list, elementParser);
     } else {
-      read.reportCorruption("the value '" + value + "' is not a list");
+      read.reportCorruption("the value '" + elements + "' is not a list");
     }
   }
 }

@@ -4,7 +4,10 @@ import static io.isoproof.api.MicroOperation.Read.CORRUPT_ELEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.isoproof.api.ListScan;
 import io.isoproof.api.MicroOperation.Read;
+import io.isoproof.api.Node;
+import io.isoproof.api.Transaction;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,15 +19,16 @@ class StoredRowTest {
   private static final StoredRow INTACT_ROW = new StoredRow(1L, List.of(7L));
 
   @Test
-  void matchesRowsToReadsByKey() {
-    List<Read> reads = List.of(new Read(1), new Read(2), new Read(1));
+  void givesAKeyWithoutARowAnEmptyList() {
+    Read written = new Read(1);
+    Read missing = new Read(2);
 
-    StoredRow.setResults(reads, List.of(INTACT_ROW), Long.class::cast);
+    StoredRow.setResults(written, List.of(INTACT_ROW), Long.class::cast);
+    StoredRow.setResults(missing, List.of(), Long.class::cast);
 
-    assertThat(reads)
-        .map(Read::getResult)
-        .containsExactly(new long[] {7}, new long[0], new long[] {7});
-    assertThat(reads).allMatch(read -> read.getCorruption() == null);
+    assertThat(written.getResult()).containsExactly(7);
+    assertThat(missing.getResult()).isEmpty();
+    assertThat(List.of(written, missing)).allMatch(read -> read.getCorruption() == null);
   }
 
   static List<Arguments> listCorruptRows() {
@@ -39,7 +43,7 @@ class StoredRowTest {
         arguments(
             List.of(INTACT_ROW, new StoredRow(null, List.of())),
             new long[] {7, CORRUPT_ELEMENT},
-            "other keys"));
+            "other key"));
   }
 
   @ParameterizedTest
@@ -48,7 +52,20 @@ class StoredRowTest {
       List<StoredRow> rows, long[] expected, String description) {
     Read read = new Read(1);
 
-    StoredRow.setResults(List.of(read), rows, Long.class::cast);
+    StoredRow.setResults(read, rows, Long.class::cast);
+
+    assertThat(read.getResult()).containsExactly(expected);
+    assertThat(read.getCorruption()).contains(description);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCorruptRows")
+  void givesAScanTheSameResultAsARead(List<StoredRow> rows, long[] expected, String description) {
+    Read read = new Read(1);
+    ListScan scan = new ListScan(new Transaction(List.of(read), new Node(0, "n1", "localhost", 1)));
+
+    rows.forEach(row -> row.addToScan(scan, Long.class::cast));
+    scan.finishRows();
 
     assertThat(read.getResult()).containsExactly(expected);
     assertThat(read.getCorruption()).contains(description);

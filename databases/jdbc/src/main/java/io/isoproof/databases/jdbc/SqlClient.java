@@ -2,8 +2,8 @@ package io.isoproof.databases.jdbc;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.ListScan;
 import io.isoproof.api.Transaction;
-import io.isoproof.databases.common.BulkRead;
 import java.sql.SQLException;
 
 /**
@@ -31,9 +31,14 @@ record SqlClient(
     }
   }
 
+  /** Runs where writes do, so that it sees no replica lag. */
+  @Override
+  public void scanLists(ListScan scan) throws SQLException, InterruptedException {
+    writeSession.scanLists(scan);
+  }
+
   private SqlSession selectSession(Transaction transaction) {
-    boolean usesReadSession = transaction.isReadOnly() && !BulkRead.isBulkRead(transaction);
-    return usesReadSession ? readSession : writeSession;
+    return transaction.isReadOnly() ? readSession : writeSession;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.isoproof.databases.jdbc;
 
+import io.isoproof.api.ListScan;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
 import java.sql.Connection;
@@ -51,11 +52,25 @@ final class SqlSession implements AutoCloseable {
   /** Ends some reads with {@code lockClause}, unless the server is read-only and refuses locks. */
   void executeTransaction(Transaction transaction, String lockClause)
       throws SQLException, InterruptedException {
+    SqlStatements statements =
+        new SqlStatements(connection, tables, server.isReadOnly() ? "" : lockClause);
+    runTransaction(transaction, () -> statements.executeOperations(transaction));
+  }
+
+  void scanLists(ListScan scan) throws SQLException, InterruptedException {
+    runTransaction(scan.getTransaction(), () -> new SqlScanner(connection, tables).scanLists(scan));
+  }
+
+  private interface TransactionBody {
+    void run() throws SQLException, InterruptedException;
+  }
+
+  private void runTransaction(Transaction transaction, TransactionBody body)
+      throws SQLException, InterruptedException {
     transaction.setNode(node);
     try {
       beginTransaction();
-      new SqlStatements(connection, tables, server.isReadOnly() ? "" : lockClause)
-          .executeOperations(transaction);
+      body.run();
       transaction.markCommitSent();
       connection.commit();
     } catch (SQLException | InterruptedException | RuntimeException e) {

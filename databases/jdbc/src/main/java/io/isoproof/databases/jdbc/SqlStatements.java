@@ -35,10 +35,9 @@ record SqlStatements(Connection connection, ListTables tables, String lockClause
   }
 
   @Override
-  public void readLists(List<MicroOperation.Read> reads) throws SQLException {
-    long[] keys = reads.stream().mapToLong(MicroOperation::key).toArray();
-    String sql = tables.getSelectPrefix(keys[0]) + "id IN (?" + ", ?".repeat(keys.length - 1) + ")";
-    StoredRow.setResults(reads, selectRows(sql, keys), ListText::parseElement);
+  public void readList(MicroOperation.Read read) throws SQLException {
+    String sql = tables.getSelectPrefix(read.key()) + "id IN (?)";
+    StoredRow.setResults(read, selectRows(sql, new long[] {read.key()}), ListText::parseElement);
   }
 
   @Override

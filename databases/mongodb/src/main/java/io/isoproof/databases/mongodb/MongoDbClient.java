@@ -10,9 +10,9 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.connection.ServerType;
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.ListScan;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
-import io.isoproof.databases.common.BulkRead;
 import java.time.Duration;
 
 /**
@@ -46,27 +46,51 @@ final class MongoDbClient implements Client {
 
   @Override
   public void executeTransaction(Transaction transaction) throws InterruptedException {
+    trackNode(transaction, () -> routeTransaction(transaction));
+  }
+
+  /** Runs where writes do, so that it sees no replica lag. */
+  @Override
+  public void scanLists(ListScan scan) throws InterruptedException {
+    Transaction transaction = scan.getTransaction();
+    trackNode(
+        transaction,
+        () ->
+            executeOnPrimary(
+                transaction, session -> new CollectionScanner(session, collections).scanLists(scan)));
+  }
+
+  private interface DriverCall {
+    void run() throws InterruptedException;
+  }
+
+  private interface TransactionBody {
+    void run(ClientSession session) throws InterruptedException;
+  }
+
+  private static void trackNode(Transaction transaction, DriverCall call)
+      throws InterruptedException {
     ScopedValue.where(NodeTracker.CURRENT_TRANSACTION, transaction)
         .call(
             () -> {
-              routeTransaction(transaction);
+              call.run();
               return transaction;
             });
   }
 
   private void routeTransaction(Transaction transaction) throws InterruptedException {
-    if (options.readFromReplicas()
-        && transaction.isReadOnly()
-        && !BulkRead.isBulkRead(transaction)) {
+    TransactionBody body =
+        session -> new SessionStatements(session, collections).executeOperations(transaction);
+    if (options.readFromReplicas() && transaction.isReadOnly()) {
       // Secondaries run no transactions. A snapshot session reads at one timestamp instead.
       try (ClientSession session = client.startSession(SNAPSHOT_SESSION)) {
-        new SessionStatements(session, collections).executeOperations(transaction);
+        body.run(session);
       }
       if (isSecondary(transaction.getNode())) {
         transaction.markOnReplica();
       }
     } else {
-      executeOnPrimary(transaction);
+      executeOnPrimary(transaction, body);
     }
   }
 
@@ -80,11 +104,11 @@ final class MongoDbClient implements Client {
                     && server.getAddress().equals(address));
   }
 
-  private void executeOnPrimary(Transaction transaction) throws InterruptedException {
+  private void executeOnPrimary(Transaction transaction, TransactionBody body) throws InterruptedException {
     ClientSession session = client.startSession();
     try {
       session.startTransaction(transactionOptions);
-      new SessionStatements(session, collections).executeOperations(transaction);
+      body.run(session);
       transaction.markCommitSent();
       commitTransaction(session);
     } catch (MongoServerException e) {

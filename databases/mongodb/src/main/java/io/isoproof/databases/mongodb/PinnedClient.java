@@ -5,6 +5,7 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.ListScan;
 import io.isoproof.api.Transaction;
 
 /** Reads one member's data outside transactions, which secondaries refuse. Immutable. */
@@ -19,6 +20,13 @@ record PinnedClient(MongoClient client, ListCollections collections) implements 
     }
     try (ClientSession session = client.startSession(SESSION_OPTIONS)) {
       new SessionStatements(session, collections).executeOperations(transaction);
+    }
+  }
+
+  @Override
+  public void scanLists(ListScan scan) {
+    try (ClientSession session = client.startSession(SESSION_OPTIONS)) {
+      new CollectionScanner(session, collections).scanLists(scan);
     }
   }
 

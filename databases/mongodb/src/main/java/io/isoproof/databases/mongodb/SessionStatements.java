@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.bson.Document;
-import org.bson.conversions.Bson;
 
 /** The statements of one session. Owned by its thread. */
 record SessionStatements(ClientSession session, ListCollections collections)
@@ -47,14 +46,12 @@ record SessionStatements(ClientSession session, ListCollections collections)
   }
 
   @Override
-  public void readLists(List<MicroOperation.Read> reads) {
-    List<Long> keys = reads.stream().map(MicroOperation::key).toList();
-    long firstKey = keys.getFirst();
-    Bson filter = keys.size() == 1 ? Filters.eq(firstKey) : Filters.in("_id", keys);
+  public void readList(MicroOperation.Read read) {
+    long key = read.key();
     StoredRow.setResults(
-        reads,
-        fetchRows(collections.findCollection(firstKey).find(session, filter), reads),
-        selectParser(firstKey));
+        read,
+        fetchRows(collections.findCollection(key).find(session, Filters.eq(key)), List.of(read)),
+        selectParser(key));
   }
 
   @Override
@@ -79,18 +76,20 @@ record SessionStatements(ClientSession session, ListCollections collections)
   /** Sets no limit, which would hide a second document with the same key. */
   private static List<StoredRow> fetchRows(
       FindIterable<Document> documents, List<MicroOperation.Read> reads) {
-    boolean isText = IndexTable.containsKey(reads.getFirst().key());
     return documents
         .batchSize(reads.size() + 1)
-        .map(
-            document ->
-                isText
-                    ? ListText.splitRow(document.get("_id"), document.get(ELEMENTS_FIELD))
-                    : new StoredRow(document.get("_id"), document.get(ELEMENTS_FIELD)))
+        .map(document -> convertDocument(document, reads.getFirst().key()))
         .into(new ArrayList<>());
   }
 
-  private static ToLongFunction<Object> selectParser(long key) {
+  /** Converts a {@code document} from the collection of {@code key}. */
+  static StoredRow convertDocument(Document document, long key) {
+    return IndexTable.containsKey(key)
+        ? ListText.splitRow(document.get("_id"), document.get(ELEMENTS_FIELD))
+        : new StoredRow(document.get("_id"), document.get(ELEMENTS_FIELD));
+  }
+
+  static ToLongFunction<Object> selectParser(long key) {
     return IndexTable.containsKey(key)
         ? ListText::parseElement
         : element -> element instanceof Integer number ? number.longValue() : (long) element;
