@@ -13,9 +13,9 @@ public interface Client extends AutoCloseable {
   void executeTransaction(Transaction transaction) throws Exception;
 
   /**
-   * Reads up to a few thousand keys for the final sweep. Override it to answer with one query by
-   * key: give each row to {@code scan}, and then call {@link ListScan#finishRows}. Errors are
-   * classified as those of {@link ListScan#getTransaction()}.
+   * Reads up to 1,000 keys for the final sweep. Override it to answer with one query by key: give
+   * each row to {@code scan}, and then call {@link ListScan#finishRows}. Errors are classified as
+   * those of {@link ListScan#getTransaction()}.
    */
   default void scanLists(ListScan scan) throws Exception {
     executeTransaction(scan.getTransaction());

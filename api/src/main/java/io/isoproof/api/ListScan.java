@@ -49,8 +49,9 @@ public final class ListScan {
 
   private static MicroOperation.Read[] sortReads(Transaction transaction) {
     List<MicroOperation> operations = transaction.getOperations();
-    if (operations.isEmpty() || !transaction.isReadOnly()) {
-      throw new IllegalArgumentException("transaction must have one or more reads, and no append");
+    if (operations.isEmpty() || !transaction.isReadOnly() || transaction.hasQueries()) {
+      throw new IllegalArgumentException(
+          "transaction must have one or more reads, and no append or query");
     }
     MicroOperation.Read[] reads = operations.toArray(new MicroOperation.Read[0]);
     Arrays.sort(reads, Comparator.comparingLong(MicroOperation.Read::key));

@@ -33,7 +33,8 @@ class ListScanTest {
     scan.finishRows();
 
     assertThat(listResults(scan)).containsExactly(new long[0], new long[] {7, CORRUPT_ELEMENT});
-    assertThat(scan.getTransaction().describeCorruption()).contains("key 2", "second row, with [7]");
+    assertThat(scan.getTransaction().describeCorruption())
+        .contains("key 2", "second row, with [7]");
   }
 
   @Test

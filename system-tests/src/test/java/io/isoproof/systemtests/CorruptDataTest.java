@@ -3,8 +3,15 @@ package io.isoproof.systemtests;
 import static io.isoproof.api.MicroOperation.Read.CORRUPT_ELEMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.api.Client;
+import io.isoproof.api.ListScan;
 import io.isoproof.api.MicroOperation.Read;
+import io.isoproof.api.Node;
+import io.isoproof.api.Transaction;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +69,23 @@ class CorruptDataTest {
 
       assertThat(read.getResult()).as("key %d", key).contains(CORRUPT_ELEMENT);
       assertThat(cluster.readPinnedList(0, key)).isEqualTo(read.getResult());
+    }
+    verifyScan(cluster, LongStream.rangeClosed(0, lastKey + 1));
+    verifyScan(cluster, LongStream.of(0, 2, 3)); // The range has a corrupt row of another key.
+    verifyScan(cluster, LongStream.concat(LongStream.rangeClosed(0, lastKey), LongStream.of(99)));
+  }
+
+  private static void verifyScan(LoopbackCluster cluster, LongStream keys) throws Exception {
+    List<Read> reads = keys.mapToObj(Read::new).toList();
+    Node node = cluster.getNode(0);
+    try (Client client =
+        cluster.getDatabase().openPinnedClient(node, Duration.ofSeconds(30)).orElseThrow()) {
+      client.scanLists(new ListScan(new Transaction(reads, node)));
+    }
+    for (Read read : reads) {
+      assertThat(read.getResult())
+          .as("key %d", read.key())
+          .isEqualTo(cluster.readPinnedList(0, read.key()));
     }
   }
 

@@ -13,7 +13,9 @@ public final class ListText {
 
   private ListText() {}
 
-  /** Sets the result of {@code read} from a column's text in UTF-8, or null, which may be corrupt. */
+  /**
+   * Sets the result of {@code read} from a column's text in UTF-8, or null, which may be corrupt.
+   */
   public static void setResult(MicroOperation.Read read, byte @Nullable [] text) {
     long[] elements = text == null ? null : tryParseBytes(text);
     if (elements != null) {

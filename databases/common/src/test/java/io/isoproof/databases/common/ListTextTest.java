@@ -23,7 +23,21 @@ class ListTextTest {
   @ParameterizedTest
   @NullSource
   @ValueSource(
-      strings = {"", ",", "1,", ",1", "1,,2", "07", "+7", "1 ", "1/", "1:", "٧", "9223372036854775808", "18446744073709551617"})
+      strings = {
+        "",
+        ",",
+        "1,",
+        ",1",
+        "1,,2",
+        "07",
+        "+7",
+        "1 ",
+        "1/",
+        "1:",
+        "٧",
+        "9223372036854775808",
+        "18446744073709551617"
+      })
   void reportsTextThatNoAppendWrites(String text) {
     Read read = parseBytes(text);
 
@@ -37,7 +51,9 @@ class ListTextTest {
     String alphabet = "00123456789,,,-x";
     for (int trial = 0; trial < 20_000; trial++) {
       StringBuilder text = new StringBuilder();
-      random.ints(random.nextInt(12), 0, alphabet.length()).forEach(index -> text.append(alphabet.charAt(index)));
+      random
+          .ints(random.nextInt(12), 0, alphabet.length())
+          .forEach(index -> text.append(alphabet.charAt(index)));
       Read expected = new Read(1);
       StoredRow.setResults(
           expected, List.of(ListText.splitRow(1L, text.toString())), ListText::parseElement);

@@ -1,6 +1,5 @@
 package io.isoproof.databases.mongodb;
 
-
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.model.Filters;
 import io.isoproof.api.IndexTable;

@@ -57,7 +57,8 @@ final class MongoDbClient implements Client {
         transaction,
         () ->
             executeOnPrimary(
-                transaction, session -> new CollectionScanner(session, collections).scanLists(scan)));
+                transaction,
+                session -> new CollectionScanner(session, collections).scanLists(scan)));
   }
 
   private interface DriverCall {
@@ -104,7 +105,8 @@ final class MongoDbClient implements Client {
                     && server.getAddress().equals(address));
   }
 
-  private void executeOnPrimary(Transaction transaction, TransactionBody body) throws InterruptedException {
+  private void executeOnPrimary(Transaction transaction, TransactionBody body)
+      throws InterruptedException {
     ClientSession session = client.startSession();
     try {
       session.startTransaction(transactionOptions);
