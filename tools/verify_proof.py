@@ -13,7 +13,8 @@ from operator import attrgetter
 from pathlib import Path
 from types import SimpleNamespace
 
-CYCLE_CLASSES = ["G0", "G1c", "G-single-item", "G-nonadjacent-item", "G2-item"]
+CYCLE_CLASSES = ["G0", "G1c", "G-single", "G-nonadjacent", "G2"]
+ITEM_KINDS = {"rwp": "rw", "snapshot-wwp": "snapshot-ww"}
 DIRECT_TYPES = {"aborted-read": "G1a", "intermediate-read": "G1b"}
 DIRECT_TYPES |= dict.fromkeys(["conflicting-appends", "reordered-appends", "reordered-committed-appends"], "incompatible-order")
 MAX_FILE_BYTES = 512 << 20
@@ -23,9 +24,9 @@ INT, LONG = range(-(2**31), 2**31), range(-(2**63), 2**63)
 READ, ENDS, TEXT_OR_NULL = {"transaction": LONG, "operation": INT}, {"from": LONG, "to": LONG}, (str, None)
 WRITE_EDGE = {**ENDS, "key": str, "fromElement": str, "toElement": str}
 EDGE = (
-    {"kind": ("wr", "rw"), **ENDS, "key": str, "element": str, "operation": INT},
+    {"kind": ("wr", "rw", "rwp"), **ENDS, "key": str, "element": str, "operation": INT},
     {"kind": "ww", **WRITE_EDGE, "witness": READ},
-    {"kind": "snapshot-ww", **WRITE_EDGE, "operation": INT},
+    {"kind": ("snapshot-ww", "snapshot-wwp"), **WRITE_EDGE, "operation": INT},
     {"kind": ("process", "realtime"), **ENDS},
 )
 WRITER_CLAIM = {"read": READ, "writer": LONG, "element": str}
@@ -41,7 +42,9 @@ CLAIM = (
     {"kind": "conflicting-appends", **WRITER_CLAIM, "otherRead": READ, "otherWriter": LONG, "otherElement": str},
     {"kind": "dirty-update", **WRITER_CLAIM, "failedWriter": LONG, "failedElement": str},
 )
-OPERATION = ({"kind": "append", "key": str, "element": str}, {"kind": "read", "key": str, "elements": ([str], None)})
+READ_OPERATION = {"kind": "read", "key": str, "elements": ([str], None)}
+QUERY_OPERATION = {**READ_OPERATION, "query": ("key-range", "secondary-index")}
+OPERATION = ({"kind": "append", "key": str, "element": str}, READ_OPERATION, QUERY_OPERATION)
 TRANSACTION = {
     "rank": LONG,
     "process": (LONG, str),
@@ -100,6 +103,10 @@ def are_incompatible(read, other):
     return read.key == other.key and any(first != second for first, second in zip(read.elements, other.elements))
 
 
+def is_missing_row(read):
+    return hasattr(read, "query") and not read.elements
+
+
 def index_operations(transaction):
     """Adds `appends`, each element's operation index by key, and `reads`, the reads that a rule may use, by index."""
     transaction.appends, transaction.reads = defaultdict(dict), {}
@@ -140,7 +147,7 @@ def has_real_time_order(source, target, evidence):
     return holds and source.outcome == "ok" and stream == target.timing.stream and stamp < target.timing.startStamp
 
 
-def derive_data_relations(members, witnesses):
+def derive_data_relations(members, witnesses, has_predicate_edges):
     """Yields the relations of steps 1 to 3 of the minimality rule.
 
     A relation is (kind, sources, targets), with a value for some indexes of `members` in each dict. It has an edge from
@@ -151,7 +158,8 @@ def derive_data_relations(members, witnesses):
     for vertex, member in enumerate(members):
         for read in member.reads.values():
             reads[read.key].append(read)
-            lengths[read.key][vertex].append(len(read.elements))
+            if has_predicate_edges or not is_missing_row(read):
+                lengths[read.key][vertex].append(len(read.elements))
         for key, elements in member.appends.items():
             appends[key].update({vertex: elements} if elements else {})
     for key in appends.keys() & reads.keys():
@@ -261,23 +269,25 @@ class Verifier:
             return has_process_order(source, target)
         if edge.kind == "realtime":
             return self.has_ended_before(source, target)
-        reader = target if edge.kind == "wr" else source
+        kind, reader = ITEM_KINDS.get(edge.kind, edge.kind), target if edge.kind == "wr" else source
         read = self.get_read(**vars(edge.witness)) if edge.kind == "ww" else self.get_read(reader.rank, edge.operation)
         require(read.key == edge.key, f"the read of a {edge.kind} edge is of key {read.key}, not {edge.key}")
-        earlier, later = (edge.element,) * 2 if edge.kind in ("wr", "rw") else (edge.fromElement, edge.toElement)
+        earlier, later = (edge.element,) * 2 if kind in ("wr", "rw") else (edge.fromElement, edge.toElement)
         has_earlier, has_later = earlier in source.appends[edge.key], later in target.appends[edge.key]
         if edge.kind == "wr":
             return has_earlier and earlier in read.elements
         if edge.kind == "ww":
             is_ordered = earlier in read.elements and not occurs_before(later, earlier, read.elements)
             return has_earlier and has_later and is_ordered
-        return (has_earlier or edge.kind == "rw") and has_later and later not in read.elements
+        has_right_read = is_missing_row(read) == (edge.kind in ITEM_KINDS) and later not in read.elements
+        return (has_earlier or kind == "rw") and has_later and has_right_read
 
-    def derive_relations(self, members, claim):
+    def derive_relations(self, members, claim, has_predicate_edges):
         """Yields the relations of steps 1 to 4 of the minimality rule."""
         witnesses = [edge.witness for edge in claim.edges if edge.kind == "ww"] + getattr(claim, "conflictingReads", [])
-        yield from derive_data_relations(members, [self.get_read(**vars(witness)) for witness in witnesses])
-        if self.proof.type not in CYCLE_CLASSES:
+        reads = [self.get_read(**vars(witness)) for witness in witnesses]
+        yield from derive_data_relations(members, reads, has_predicate_edges)
+        if self.proof.type.endswith(("-process", "-realtime")):
             get_position = attrgetter("process", "rank")
             yield from derive_order_relations("process", members, get_position, get_position)
         evidences = [witness.evidence for witness in self.proof.clockWitnesses]
@@ -303,14 +313,16 @@ class Verifier:
             self.get_commit_observer(source)
             holds = edge.to == target.rank and self.is_valid_edge(edge, source, target)
             require(holds, f"{edge.kind} edge from {source.rank} to {edge.to} does not hold")
-        kinds = [edge.kind for edge in claim.edges]
+        kinds = [ITEM_KINDS.get(edge.kind, edge.kind) for edge in claim.edges]
+        has_predicate_edges = any(edge.kind in ITEM_KINDS for edge in claim.edges)
         cycle_class = classify_cycle(kinds)
-        successors = index_relations(self.derive_relations(members, claim), cycle_class)
+        successors = index_relations(self.derive_relations(members, claim, has_predicate_edges), cycle_class)
         for root, member in enumerate(members):
             length = measure_shortest_cycle(successors, root, cycle_class)
             require(length >= len(members), f"not minimal: transaction {member.rank} is in a cycle of {length} edges")
         suffix = "-realtime" if "realtime" in kinds else "-process" if "process" in kinds else ""
-        return CYCLE_CLASSES[max(cycle_class, int(self.assumes_committed_reads()))] + suffix
+        item_suffix = "-item" if cycle_class >= 2 and not has_predicate_edges else ""
+        return CYCLE_CLASSES[max(cycle_class, int(self.assumes_committed_reads()))] + item_suffix + suffix
 
     def is_valid_writer_claim(self, claim, read):
         writer, element, elements = self.get_entry("transaction", claim.writer), claim.element, read.elements
@@ -318,7 +330,7 @@ class Verifier:
         require(element in appends, f"writer {claim.writer} does not append {element} to key {read.key}")
         if claim.kind == "lost-write":
             is_ordered = self.has_ended_before(self.get_commit_observer(writer), read.reader)
-            return is_ordered and read.reader.sweep is True and element not in elements
+            return is_ordered and read.reader.sweep is True and element not in elements and not is_missing_row(read)
         require(element in elements, f"the read of key {read.key} lacks {element}")
         if claim.kind == "intermediate-read":
             is_intermediate = occurs_before(element, claim.laterElement, appends) and claim.laterElement not in elements
@@ -360,7 +372,8 @@ class Verifier:
         if claim.kind == "lost-update":
             other = self.get_read(**vars(claim.otherRead))
             are_equal = other.reader is not read.reader and (other.key, other.elements) == (read.key, read.elements)
-            return are_equal and all(r.reader.appends[r.key] and not list_own_appends(r) for r in (read, other))
+            are_updates = all(each.reader.appends[each.key] and not list_own_appends(each) for each in (read, other))
+            return are_equal and are_updates and not is_missing_row(read) and not is_missing_row(other)
         return self.is_valid_writer_claim(claim, read)
 
 

@@ -24,6 +24,7 @@ public final class Query {
   private final List<MicroOperation.Read> reads;
   private final int[] rowCounts;
   private @Nullable Long unexpectedKey;
+  private boolean isFinished;
 
   /**
    * @throws IllegalArgumentException if an index query's keys are not one bucket of the {@link
@@ -90,6 +91,7 @@ public final class Query {
 
   /** Ends the result. Each key without a row gets the empty list, as a missing row. */
   public void finishResult() {
+    isFinished = true;
     for (int index = 0; index < rowCounts.length; index++) {
       if (rowCounts[index] == 0) {
         reads.get(index).setMissingRow();
@@ -100,6 +102,11 @@ public final class Query {
     if (unexpectedKey != null) {
       reads.getFirst().reportCorruption(describeRows("a row for key " + unexpectedKey));
     }
+  }
+
+  /** Returns whether {@link #finishResult} has been called. */
+  public boolean isFinished() {
+    return isFinished;
   }
 
   private String describeRows(String rows) {

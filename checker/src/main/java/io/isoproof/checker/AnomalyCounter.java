@@ -130,7 +130,7 @@ record AnomalyCounter(
     return new AnomalyCount(
         category.type(),
         CountUnit.selectUnit(category.type(), category.isLongCycle()),
-        IntStream.rangeClosed(0, EdgeKind.MASK)
+        IntStream.range(0, EdgeKind.COUNT)
             .filter(kind -> (category.edgeKinds() >>> kind & 1) != 0)
             .mapToObj(EdgeKind::getName)
             .sorted()
@@ -156,7 +156,7 @@ record AnomalyCounter(
    */
   private static long selectWriter(Proof proof) {
     return listEdges(proof).stream()
-        .filter(Edge.ReadWrite.class::isInstance)
+        .filter(edge -> edge.toItemEdge() instanceof Edge.ReadWrite)
         .map(Edge::to)
         .min(Comparator.naturalOrder())
         .or(

@@ -72,6 +72,7 @@ final class AppendOrderCheck {
     }
     return CycleTypes.listWidestTypes(types).stream()
         .filter(type -> ORDER_DEPENDENT_CLASSES.contains(type.getCycleClass()))
+        .map(cycleSearch::narrowType)
         .toList();
   }
 
@@ -82,7 +83,7 @@ final class AppendOrderCheck {
         scope == OrderScope.REALTIME ? history.listSupplementaryTimelines() : List.of(),
         timelines ->
             cycleSearch
-                .findCycleMembers(timelines, AnomalyType.ofCycle(CycleClass.G2, scope))
+                .findCycleMembers(timelines, type.withCycleClass(CycleClass.G2))
                 .flatMap(isMember -> searchOrders(timelines, isMember, type)));
   }
 
@@ -101,8 +102,7 @@ final class AppendOrderCheck {
           }
         };
     // An order without G-nonadjacent has no G-single, and is faster to find.
-    Result result =
-        orderFinder.apply(AnomalyType.ofCycle(CycleClass.G_NONADJACENT, type.getOrderScope()));
+    Result result = orderFinder.apply(type.withCycleClass(CycleClass.G_NONADJACENT));
     if (type.getCycleClass() == CycleClass.G_SINGLE && !(result instanceof OrderExists)) {
       result = orderFinder.apply(type);
     }

@@ -77,7 +77,7 @@ final class ProofCollector {
     factory.clearCaches();
     List<Finding> findings = new ArrayList<>();
     List<CycleCandidate> cycles = new ArrayList<>();
-    for (AnomalyType type : types) {
+    for (AnomalyType type : selectPossibleTypes(types)) {
       if (type.isCycle()) {
         cycles.addAll(search.findExamples(type, policy.getExampleCount(type)));
       } else {
@@ -94,7 +94,7 @@ final class ProofCollector {
     factory.clearCaches();
     List<Finding> findings = new ArrayList<>();
     List<CycleCandidate> cycles = new ArrayList<>();
-    for (AnomalyType type : policy.searchedTypes()) {
+    for (AnomalyType type : selectPossibleTypes(policy.searchedTypes())) {
       if (type.isCycle()) {
         cycles.addAll(selectCycles(type, cycles));
       } else if (!hasGaps || !ABSENCE_TYPES.contains(type)) {
@@ -124,12 +124,16 @@ final class ProofCollector {
    */
   List<Proof> collectCycles(Predicate<AnomalyType> filter) {
     List<CycleCandidate> cycles = new ArrayList<>();
-    for (AnomalyType type : policy.searchedTypes()) {
+    for (AnomalyType type : selectPossibleTypes(policy.searchedTypes())) {
       if (filter.test(type)) {
         cycles.addAll(selectCycles(type, cycles));
       }
     }
     return factory.proveCycles(cycles);
+  }
+
+  private List<AnomalyType> selectPossibleTypes(Set<AnomalyType> types) {
+    return types.stream().filter(type -> search.narrowType(type) == type).toList();
   }
 
   /**
@@ -143,6 +147,7 @@ final class ProofCollector {
             .min()
             .orElse(0);
     return CycleTypes.listWidestTypes(policy.forbiddenTypes()).stream()
+        .map(search::narrowType)
         .flatMap(type -> search.findEarliestCycle(type, endRank).stream())
         .filter(cycle -> cycle.ranks().size() <= MAX_OPTIONAL_WALK_LENGTH)
         .toList();
@@ -158,7 +163,12 @@ final class ProofCollector {
     List<CycleCandidate> cycles =
         new ArrayList<>(search.findExamples(type, policy.getExampleCount(type)));
     boolean isExact =
-        cycles.isEmpty() && narrowerTypes.isEmpty() && policy.isWidestForbiddenType(type);
+        cycles.isEmpty()
+            && narrowerTypes.isEmpty()
+            && policy.searchedTypes().stream()
+                .anyMatch(
+                    other ->
+                        search.narrowType(other) == type && policy.isWidestForbiddenType(other));
     cycles.addAll(search.findRemainingCycles(type, isExact, !narrowerTypes.isEmpty()));
     if (narrowerTypes.stream().anyMatch(other -> other.getOrderScope() == type.getOrderScope())) {
       cycles.removeIf(cycle -> cycle.ranks().size() > MAX_OPTIONAL_WALK_LENGTH);

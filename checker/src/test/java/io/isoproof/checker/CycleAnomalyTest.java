@@ -45,7 +45,16 @@ class CycleAnomalyTest {
     "G1C_REALTIME, @0-1 rx1; @2-3 ax1",
     "G_SINGLE_ITEM_REALTIME, @0-1 ax1; @2-3 rx",
     "G_NONADJACENT_ITEM_REALTIME, @0-1 ax1; @2-3 ry; ay1; ry1 rx",
-    "G2_ITEM_REALTIME, @0-1 ax1; @2-3 ry; rx ay1"
+    "G2_ITEM_REALTIME, @0-1 ax1; @2-3 ry; rx ay1",
+    "G_SINGLE, ax1 ay1; qx1 qy",
+    "G_NONADJACENT, ax1; ay1; qx1 qy; rx ry1",
+    "G2, qx ay1; ry ax1",
+    "G_SINGLE_PROCESS, p1 ax1; p1 qx",
+    "G_NONADJACENT_PROCESS, p1 ax1; p2 ay1; p1 qy; p2 qx",
+    "G2_PROCESS, p1 ax1; p1 qy; rx ay1",
+    "G_SINGLE_REALTIME, @0-1 ax1; @2-3 qx",
+    "G_NONADJACENT_REALTIME, @0-1 ax1; @2-3 ry; ay1; ry1 qx",
+    "G2_REALTIME, @0-1 ax1; @2-3 qy; qx ay1"
   })
   void namesEachTypeOfCycle(AnomalyType expected, String history) {
     assertThat(findAnomalies(history.split("; ", -1))).containsExactly(expected);

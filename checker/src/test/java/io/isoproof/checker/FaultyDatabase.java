@@ -2,6 +2,7 @@ package io.isoproof.checker;
 
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import java.util.ArrayDeque;
@@ -34,6 +35,7 @@ final class FaultyDatabase {
   private final List<RecordedTransaction> transactions = new ArrayList<>();
   private final int liveKeyCount;
   private final int indeterminatePercent;
+  private final boolean hasQueries;
   private long nextValue;
 
   private FaultyDatabase(long seed) {
@@ -41,6 +43,7 @@ final class FaultyDatabase {
     Arrays.stream(Defect.values()).filter(_ -> random.nextInt(4) == 0).forEach(defects::add);
     liveKeyCount = 2 + random.nextInt(6);
     indeterminatePercent = random.nextBoolean() ? 5 : 40;
+    hasQueries = seed % 3 == 0;
   }
 
   static List<RecordedTransaction> generateHistory(long seed, int transactionCount) {
@@ -88,7 +91,10 @@ final class FaultyDatabase {
       list.add(nextValue++);
     }
     int length = triggerDefect(Defect.STALE_READ) ? random.nextInt(list.size() + 1) : list.size();
-    return new MicroOperation.Read(key, List.copyOf(list.subList(0, length)));
+    return new MicroOperation.Read(
+        key,
+        List.copyOf(list.subList(0, length)),
+        hasQueries && nextValue % 2 == 0 ? QueryKind.KEY_RANGE : QueryKind.NONE);
   }
 
   private MicroOperation appendValue(long key, boolean commits) {

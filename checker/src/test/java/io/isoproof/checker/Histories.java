@@ -6,6 +6,7 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
@@ -20,10 +21,11 @@ import java.util.stream.IntStream;
 /**
  * A compact notation for test histories, with one string for each transaction.
  *
- * <p>{@code ax1} appends 1 to key x, and {@code ry12} reads key y as [1, 2]. {@code fail}, {@code
- * info}, {@code sweep}, {@code sweep-routed} and {@code sweep-pinned} set the outcome or the sweep
- * kind, {@code p3} the process, and {@code @2-5} the interval. By default a transaction is ok, has
- * its own process, and overlaps all others.
+ * <p>{@code ax1} appends 1 to key x, and {@code ry12} reads key y as [1, 2]. {@code qy12} does so
+ * in a query, and {@code qy} is a missing row. {@code fail}, {@code info}, {@code sweep}, {@code
+ * sweep-routed} and {@code sweep-pinned} set the outcome or the sweep kind, {@code p3} the process,
+ * and {@code @2-5} the interval. By default a transaction is ok, has its own process, and overlaps
+ * all others.
  */
 public final class Histories {
   /** Every size at its minimum, so that a few transactions cross pages, archive keys and spill. */
@@ -89,11 +91,12 @@ public final class Histories {
         case 'a' ->
             operations.add(
                 new MicroOperation.Append(token.charAt(1), Long.parseLong(token.substring(2))));
-        case 'r' ->
+        case 'r', 'q' ->
             operations.add(
                 new MicroOperation.Read(
                     token.charAt(1),
-                    token.substring(2).chars().mapToObj(digit -> (long) digit - '0').toList()));
+                    token.substring(2).chars().mapToObj(digit -> (long) digit - '0').toList(),
+                    token.charAt(0) == 'q' ? QueryKind.KEY_RANGE : QueryKind.NONE));
         case 'f' -> outcome = Outcome.FAIL;
         case 'i' -> outcome = Outcome.INDETERMINATE;
         case 's' ->

@@ -40,10 +40,8 @@ final class AnomalyNames {
       types.addAll(expandName("G1c" + name.substring(2)));
       return types;
     }
-    // List-append has no predicates, so each of these classes equals its item form.
-    String itemName = name.replaceFirst("(?i)^(G2|G-single|G-nonadjacent)(?!-item)", "$1-item");
     AnomalyType named =
-        AnomalyType.findByName(itemName)
+        AnomalyType.findByName(name)
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
@@ -61,11 +59,7 @@ final class AnomalyNames {
 
       case FUTURE_READ -> isSpecialCase(AnomalyType.G1C, general);
       default ->
-          type.isCycle()
-              && general.isCycle()
-              && hasReadWriteEdge(type) == hasReadWriteEdge(general)
-              && general.getCycleClass().includes(type.getCycleClass())
-              && general.getOrderScope().includes(type.getOrderScope());
+          general.includesCycles(type) && hasReadWriteEdge(type) == hasReadWriteEdge(general);
     };
   }
 

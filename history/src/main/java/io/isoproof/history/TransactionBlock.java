@@ -30,6 +30,7 @@ public final class TransactionBlock {
   private long[] latencyMicros = new long[0];
   private int[] operationOffsets = new int[1];
   private byte[] kinds = new byte[0];
+  private byte[] queryKinds = new byte[0];
   private int[] keyIndexes = new int[0];
   private long[] arguments = new long[0];
   private long[] keys = new long[0];
@@ -124,6 +125,16 @@ public final class TransactionBlock {
     return kinds;
   }
 
+  /** Returns each micro-operation's {@link QueryKind#getCode}. Only a {@link #READ} has one. */
+  public byte[] getQueryKinds() {
+    return queryKinds;
+  }
+
+  /** Returns whether the micro-operation is a read for whose key a query returned no row. */
+  public boolean hasMissingRow(int operation) {
+    return queryKinds[operation] != 0 && getReadLength(arguments[operation]) == 0;
+  }
+
   /** Returns an index into {@link #getKeys} for each micro-operation. */
   public int[] getKeyIndexes() {
     return keyIndexes;
@@ -188,6 +199,7 @@ public final class TransactionBlock {
     if (operationCount > kinds.length) {
       int capacity = getGrownCapacity(operationCount);
       kinds = Arrays.copyOf(kinds, capacity);
+      queryKinds = Arrays.copyOf(queryKinds, capacity);
       keyIndexes = Arrays.copyOf(keyIndexes, capacity);
       arguments = Arrays.copyOf(arguments, capacity);
     }
@@ -223,6 +235,7 @@ public final class TransactionBlock {
     System.arraycopy(source.latencyMicros, 0, latencyMicros, 0, rowCount);
     System.arraycopy(source.operationOffsets, 0, operationOffsets, 0, rowCount + 1);
     System.arraycopy(source.kinds, 0, kinds, 0, operationCount);
+    System.arraycopy(source.queryKinds, 0, queryKinds, 0, operationCount);
     System.arraycopy(source.keyIndexes, 0, keyIndexes, 0, operationCount);
     System.arraycopy(source.arguments, 0, arguments, 0, operationCount);
     System.arraycopy(source.keys, 0, keys, 0, keyCount);

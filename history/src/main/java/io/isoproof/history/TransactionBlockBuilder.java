@@ -63,6 +63,12 @@ public final class TransactionBlockBuilder {
     addOperation(TransactionBlock.READ, keyIndex, TransactionBlock.packRead(listIndex, length));
   }
 
+  /** Like {@link #addRead(long, long[], int, int)}, for a read of {@code queryKind}. */
+  public void addRead(long key, long[] values, int offset, int length, QueryKind queryKind) {
+    addRead(key, values, offset, length);
+    block.getQueryKinds()[block.getOperationCount() - 1] = queryKind.getCode();
+  }
+
   public void addReadWithoutResult(long key) {
     addOperation(TransactionBlock.READ_WITHOUT_RESULT, internKey(key), 0);
   }
@@ -84,7 +90,12 @@ public final class TransactionBlockBuilder {
           if (values == null) {
             addReadWithoutResult(read.key());
           } else {
-            addRead(read.key(), new LongArrayList(values).elements(), 0, values.size());
+            addRead(
+                read.key(),
+                new LongArrayList(values).elements(),
+                0,
+                values.size(),
+                read.queryKind());
           }
         }
       }
@@ -129,6 +140,7 @@ public final class TransactionBlockBuilder {
     int operation = block.getOperationCount();
     block.setOperationCount(operation + 1);
     block.getKinds()[operation] = kind;
+    block.getQueryKinds()[operation] = QueryKind.NONE.getCode();
     block.getKeyIndexes()[operation] = keyIndex;
     block.getArguments()[operation] = argument;
   }

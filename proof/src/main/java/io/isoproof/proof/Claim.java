@@ -47,7 +47,11 @@ public sealed interface Claim {
   /** Returns the type that this claim establishes if no commit witness is a dirty read. */
   default AnomalyType classifyAnomaly() {
     return switch (this) {
-      case Cycle cycle -> AnomalyType.ofCycle(cycle.classifyEdges(), cycle.findOrderScope());
+      case Cycle cycle ->
+          AnomalyType.ofCycle(
+              cycle.classifyEdges(),
+              cycle.findOrderScope(),
+              cycle.edges().stream().anyMatch(Edge.Predicate.class::isInstance));
       case AbortedRead _ -> AnomalyType.G1A;
       case IntermediateRead _ -> AnomalyType.G1B;
       case DirtyUpdate _ -> AnomalyType.DIRTY_UPDATE;
@@ -89,8 +93,8 @@ public sealed interface Claim {
 
     private CycleClass classifyEdges() {
       for (int index = 0; index < edges.size(); index++) {
-        if (edges.get(index) instanceof Edge.ReadWrite
-            && edges.get((index + 1) % edges.size()) instanceof Edge.ReadWrite) {
+        if (edges.get(index).toItemEdge() instanceof Edge.ReadWrite
+            && edges.get((index + 1) % edges.size()).toItemEdge() instanceof Edge.ReadWrite) {
           return CycleClass.G2;
         }
       }
@@ -112,7 +116,7 @@ public sealed interface Claim {
     }
 
     private long countEdges(Class<? extends Edge> kind) {
-      return edges.stream().filter(kind::isInstance).count();
+      return edges.stream().map(Edge::toItemEdge).filter(kind::isInstance).count();
     }
   }
 

@@ -26,7 +26,7 @@ public enum ConsistencyModel {
   READ_COMMITTED(CycleClass.G1C, NONE, READ_UNCOMMITTED),
   /** Adya's PL-2+. */
   CONSISTENT_VIEW(CycleClass.G_SINGLE, NONE, READ_COMMITTED),
-  /** Adya's PL-2.99. */
+  /** Adya's PL-2.99, which permits cycles with a predicate edge. */
   REPEATABLE_READ(CycleClass.G2, NONE, READ_COMMITTED),
   /** Adya's PL-SI, as characterized by Cerone and Gotsman. */
   SNAPSHOT_ISOLATION(CycleClass.G_NONADJACENT, NONE, CONSISTENT_VIEW),
@@ -113,7 +113,9 @@ public enum ConsistencyModel {
       case INTERNAL -> implies(SNAPSHOT_ISOLATION);
       case LOST_WRITE -> implies(STRONG_SNAPSHOT_ISOLATION);
       default ->
-          cycleClass.includes(type.getCycleClass()) && orderScope.includes(type.getOrderScope());
+          cycleClass.includes(type.getCycleClass())
+              && orderScope.includes(type.getOrderScope())
+              && (this != REPEATABLE_READ || !type.hasPredicateEdges());
     };
   }
 

@@ -14,6 +14,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(value = Edge.SnapshotWriteWrite.class, name = "snapshot-ww"),
   @JsonSubTypes.Type(value = Edge.WriteRead.class, name = "wr"),
   @JsonSubTypes.Type(value = Edge.ReadWrite.class, name = "rw"),
+  @JsonSubTypes.Type(value = Edge.PredicateReadWrite.class, name = "rwp"),
+  @JsonSubTypes.Type(value = Edge.PredicateSnapshotWriteWrite.class, name = "snapshot-wwp"),
   @JsonSubTypes.Type(value = Edge.ProcessOrder.class, name = "process"),
   @JsonSubTypes.Type(value = Edge.RealtimeOrder.class, name = "realtime")
 })
@@ -21,6 +23,23 @@ public sealed interface Edge {
   long from();
 
   long to();
+
+  /** Returns the edge that has the same fields and the same class, but is no {@link Predicate}. */
+  default Edge toItemEdge() {
+    return switch (this) {
+      case PredicateReadWrite edge ->
+          new ReadWrite(edge.from(), edge.to(), edge.key(), edge.element(), edge.operation());
+      case PredicateSnapshotWriteWrite edge ->
+          new SnapshotWriteWrite(
+              edge.from(),
+              edge.to(),
+              edge.key(),
+              edge.fromElement(),
+              edge.toElement(),
+              edge.operation());
+      default -> this;
+    };
+  }
 
   /**
    * The {@code witness}, a read by any transaction, contains {@code fromElement}; and it contains
@@ -49,6 +68,18 @@ public sealed interface Edge {
    * The read at index {@code operation} of {@code from} lacks the {@code element} of {@code to}.
    */
   record ReadWrite(long from, long to, String key, String element, int operation) implements Edge {}
+
+  /** An edge whose read is a missing row: Adya's predicate anti-dependency. */
+  sealed interface Predicate extends Edge {}
+
+  /** A {@link ReadWrite} whose read is a missing row. */
+  record PredicateReadWrite(long from, long to, String key, String element, int operation)
+      implements Predicate {}
+
+  /** A {@link SnapshotWriteWrite} whose read is a missing row. */
+  record PredicateSnapshotWriteWrite(
+      long from, long to, String key, String fromElement, String toElement, int operation)
+      implements Predicate {}
 
   /** One process ran both, {@code from} first, and the outcome of {@code from} is ok. */
   record ProcessOrder(long from, long to) implements Edge {}

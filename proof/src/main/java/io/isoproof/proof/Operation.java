@@ -1,9 +1,10 @@
 package io.isoproof.proof;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import io.isoproof.history.QueryKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,29 @@ public sealed interface Operation {
   /** Appends {@code element} to the list at {@code key}. */
   record Append(String key, String element) implements Operation {}
 
-  /** Reads the list at {@code key}; {@code elements} is null if the read has no result. */
-  record Read(String key, @JsonSetter(nulls = Nulls.SET) @Nullable List<String> elements)
-      implements Operation {}
+  /**
+   * Reads the list at {@code key}.
+   *
+   * @param elements null if the read has no result
+   * @param query null for a read by key
+   */
+  @JsonDeserialize(builder = ReadBuilder.class)
+  record Read(
+      String key,
+      @Nullable List<String> elements,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable QueryKind query)
+      implements Operation {
+    public Read {
+      query = query == QueryKind.NONE ? null : query;
+    }
+
+    public Read(String key, @Nullable List<String> elements) {
+      this(key, elements, null);
+    }
+
+    /** Returns whether a query returned no row for the key. */
+    public boolean hasMissingRow() {
+      return query != null && elements != null && elements.isEmpty();
+    }
+  }
 }

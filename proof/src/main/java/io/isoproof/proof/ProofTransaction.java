@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import java.util.ArrayList;
@@ -84,9 +85,11 @@ public record ProofTransaction(
     return switch (operation) {
       case MicroOperation.Append(_, long value) ->
           new Operation.Append(key, history.formatElement(value));
-      case MicroOperation.Read(_, List<Long> values) ->
+      case MicroOperation.Read(_, List<Long> values, QueryKind queryKind) ->
           new Operation.Read(
-              key, values == null ? null : values.stream().map(history::formatElement).toList());
+              key,
+              values == null ? null : values.stream().map(history::formatElement).toList(),
+              queryKind);
     };
   }
 }

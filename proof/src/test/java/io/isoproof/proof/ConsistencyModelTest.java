@@ -25,6 +25,8 @@ class ConsistencyModelTest {
       lost-update                 | [repeatable-read, snapshot-isolation]
       G-nonadjacent-item          | [repeatable-read, snapshot-isolation]
       G2-item                     | [repeatable-read]
+      G-single                    | [snapshot-isolation]
+      G2                          | [serializable]
       G1c-process                 | [strong-session-read-committed]
       G-single-item-process       | [strong-session-snapshot-isolation]
       G2-item-process             | [strong-session-serializable]

@@ -80,6 +80,23 @@ public record Example(
             "r7 a71; r7 a72",
             "r7 a71; r71 a72"),
         new Example(
+            "G-single",
+            createCycle(
+                new WriteRead(0, 1, "7", "1", 0), new Edge.PredicateReadWrite(1, 0, "8", "2", 1)),
+            "a71 a82; r71 q8",
+            "a71 a82; r71 r8",
+            "a71 a82; r71 q83",
+            "a71 a82; r71 q82"),
+        new Example(
+            "G-single",
+            createCycle(
+                new Edge.PredicateSnapshotWriteWrite(0, 1, "7", "1", "2", 0),
+                new ReadWrite(1, 0, "8", "3", 0)),
+            "q7 a71 a83; r8 a72",
+            "r7 a71 a83; r8 a72",
+            "q7 a91 a83; r8 a72",
+            "q7 a71 a83; q8 a72"),
+        new Example(
             "G-nonadjacent-item",
             createCycle(
                 new WriteRead(0, 1, "7", "1", 0),
@@ -203,6 +220,7 @@ public record Example(
             new Claim.LostWrite(READ_OF_1, 0, "1"),
             "t01 a71; sweep t23 r7",
             "t01 a71; t23 r7",
+            "t01 a71; sweep t23 q7",
             "t02 a71; sweep t23 r7",
             "t01 a71; sweep t23 r71",
             "fail t01 a71; sweep t23 r7"),
@@ -215,6 +233,8 @@ public record Example(
             "lost-update",
             new Claim.LostUpdate(READ_OF_0, READ_OF_1),
             "r71 a72; r71 a73",
+            "q7 a72; r7 a73",
+            "r7 a72; q7 a73",
             "r71 a72; r712 a73",
             "r71 a72; r71 a83",
             "r71 a72; fail r71 a73"));

@@ -3,6 +3,7 @@ package io.isoproof.proof;
 import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
@@ -12,10 +13,10 @@ import java.util.List;
 
 /**
  * Parses a compact notation. Semicolons separate transactions, whose ranks are their indexes.
- * {@code a71} appends 1 to key 7, and {@code r712} reads key 7 as [1, 2]. A transaction is ok, has
- * its own process and overlaps all others, unless it has the token {@code fail}, {@code info},
- * {@code sweep}, {@code sweep-routed}, {@code sweep-pinned}, {@code p3} (process 3) or {@code t25}
- * (stamps 2 and 5).
+ * {@code a71} appends 1 to key 7, and {@code r712} reads key 7 as [1, 2]. {@code q712} does so in a
+ * query. A transaction is ok, has its own process and overlaps all others, unless it has the token
+ * {@code fail}, {@code info}, {@code sweep}, {@code sweep-routed}, {@code sweep-pinned}, {@code p3}
+ * (process 3) or {@code t25} (stamps 2 and 5).
  */
 public final class TestHistories {
   private TestHistories() {}
@@ -64,9 +65,12 @@ public final class TestHistories {
         case 'p' -> process = digits.getFirst();
         case 't' -> timing = Timing.of(digits.getFirst(), digits.getLast());
         case 'a' -> operations.add(new MicroOperation.Append(digits.getFirst(), digits.getLast()));
-        case 'r' ->
+        case 'r', 'q' ->
             operations.add(
-                new MicroOperation.Read(digits.getFirst(), digits.subList(1, digits.size())));
+                new MicroOperation.Read(
+                    digits.getFirst(),
+                    digits.subList(1, digits.size()),
+                    token.charAt(0) == 'q' ? QueryKind.KEY_RANGE : QueryKind.NONE));
         default -> throw new IllegalArgumentException("unknown token " + token);
       }
     }

@@ -4,6 +4,7 @@ import io.isoproof.history.MicroOperation;
 import io.isoproof.history.MicroOperation.Append;
 import io.isoproof.history.MicroOperation.Read;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.OrderScope;
 import java.util.ArrayList;
@@ -80,7 +81,13 @@ record AnomalyTemplate(List<Step> steps, List<long[]> finalLists) {
           switch (dependency) {
             case WRITE_WRITE -> List.of(new Append(key, 1), new Append(key, 2));
             case WRITE_READ -> List.of(new Append(key, 1), new Read(key, List.of(1L)));
-            case READ_WRITE -> List.of(new Read(key, List.of()), new Append(key, 1));
+            case READ_WRITE ->
+                List.of(
+                    new Read(
+                        key,
+                        List.of(),
+                        type.hasPredicateEdges() ? QueryKind.KEY_RANGE : QueryKind.NONE),
+                    new Append(key, 1));
           };
       steps.get(orderEdgeCount + key).operations().add(pair.getFirst());
       steps.get((orderEdgeCount + key + 1) % steps.size()).operations().add(pair.getLast());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.proof.OrderScope;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -98,9 +99,9 @@ final class PlantedAnomaly {
   private void writeOperation(RowBuffer rows, MicroOperation operation) {
     switch (operation) {
       case MicroOperation.Append(long key, long element) -> rows.addAppend(mapKey(key), element);
-      case MicroOperation.Read(long key, List<Long> values) -> {
+      case MicroOperation.Read(long key, List<Long> values, QueryKind queryKind) -> {
         long[] elements = new LongArrayList(requireNonNull(values)).toLongArray();
-        rows.addRead(mapKey(key), elements, elements.length);
+        rows.addRead(mapKey(key), elements, elements.length, queryKind);
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.isoproof.benchmarks.generator;
 
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.TransactionBlockBuilder;
@@ -20,6 +21,9 @@ final class RowBuffer {
 
   /** Recorders cut their segments at a similar size. Reads of the sweep share no prefixes. */
   private static final int MAX_SWEEP_ELEMENT_COUNT = 500_000;
+
+  /** The kind of an operation has its {@link QueryKind} from this bit on. */
+  private static final int QUERY_KIND_SHIFT = 8;
 
   private static final int ROW_FIELD_COUNT = 6;
   private static final int OPERATION_FIELD_COUNT = 3;
@@ -58,7 +62,11 @@ final class RowBuffer {
   }
 
   void addRead(long key, long[] elements, int length) {
-    addOperation(TransactionBlock.READ, key, length);
+    addRead(key, elements, length, QueryKind.NONE);
+  }
+
+  void addRead(long key, long[] elements, int length, QueryKind queryKind) {
+    addOperation(TransactionBlock.READ | queryKind.getCode() << QUERY_KIND_SHIFT, key, length);
     readLists.add(elements);
     sweepElementCount += isSweepRow ? length : 0;
   }
@@ -98,7 +106,7 @@ final class RowBuffer {
     sweepElementCount = 0;
   }
 
-  private void addOperation(byte kind, long key, long argument) {
+  private void addOperation(int kind, long key, long argument) {
     operations.add(kind);
     operations.add(key);
     operations.add(argument);
@@ -107,9 +115,12 @@ final class RowBuffer {
   private void copyOperation(int offset, Iterator<long[]> lists, TransactionBlockBuilder builder) {
     long key = operations.getLong(offset + 1);
     long argument = operations.getLong(offset + 2);
-    switch ((int) operations.getLong(offset)) {
+    int kind = (int) operations.getLong(offset);
+    switch ((byte) kind) {
       case TransactionBlock.APPEND -> builder.addAppend(key, argument);
-      case TransactionBlock.READ -> builder.addRead(key, lists.next(), 0, (int) argument);
+      case TransactionBlock.READ ->
+          builder.addRead(
+              key, lists.next(), 0, (int) argument, QueryKind.fromCode(kind >>> QUERY_KIND_SHIFT));
       default -> builder.addReadWithoutResult(key);
     }
   }

@@ -29,7 +29,7 @@ final class DependencyGraph {
     }
     for (int rank = 0; rank < transactions.size(); rank++) {
       for (MicroOperation operation : transactions.get(rank).microOperations()) {
-        if (operation instanceof Read(long key, List<Long> values) && values != null) {
+        if (operation instanceof Read(long key, List<Long> values, _) && values != null) {
           addReadEdges(rank, writersByKey.get(key), values.size());
         }
       }
@@ -51,7 +51,7 @@ final class DependencyGraph {
         if (operation instanceof Append append) {
           ranks.put(append, rank);
         } else if (transactions.get(rank).sweep()
-            && operation instanceof Read(long key, List<Long> values)) {
+            && operation instanceof Read(long key, List<Long> values, _)) {
           writersByKey.put(
               key, values.stream().map(value -> ranks.get(new Append(key, value))).toList());
         }

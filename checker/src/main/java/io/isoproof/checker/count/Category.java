@@ -11,7 +11,7 @@ import io.isoproof.proof.AnomalyType;
  */
 @SuppressWarnings("EnumOrdinal") // A packed category never outlives its process.
 public record Category(AnomalyType type, int edgeKinds, boolean isLongCycle) {
-  private static final int KIND_COUNT = 1 << EdgeKind.BITS;
+  private static final int KIND_COUNT = EdgeKind.COUNT;
   private static final AnomalyType[] TYPES = AnomalyType.values();
 
   static Category unpackCode(int code) {

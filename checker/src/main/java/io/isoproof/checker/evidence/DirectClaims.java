@@ -81,7 +81,9 @@ final class DirectClaims {
           new Claim.GarbageRead(findReadWithElement().reference(), formatElement());
       case LOST_WRITE ->
           new Claim.LostWrite(
-              reader.getReads(key).getFirst().reference(), finding.other(), formatElement());
+              reader.findRead(key, read -> !read.hasMissingRow()).reference(),
+              finding.other(),
+              formatElement());
       case LOST_UPDATE -> createLostUpdate();
       default -> throw new IllegalArgumentException(finding.type() + " is a cycle type");
     };
@@ -176,6 +178,8 @@ final class DirectClaims {
       for (ObservedRead other : loadOther().getReads(key)) {
         if (read.earlierAppendCount() == 0
             && other.earlierAppendCount() == 0
+            && !read.hasMissingRow()
+            && !other.hasMissingRow()
             && read.values().equals(other.values())) {
           return new Claim.LostUpdate(other.reference(), read.reference());
         }

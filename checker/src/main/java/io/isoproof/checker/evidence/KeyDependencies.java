@@ -25,7 +25,10 @@ final class KeyDependencies {
   private final IntToLongFunction witnessFinder;
   private final Map<Integer, Access> accessesByVertex = new TreeMap<>();
 
-  /** A transaction's first and last append in the order, and its shortest and longest read. */
+  /**
+   * A transaction's first and last append in the order, and its shortest and longest read other
+   * than a missing row.
+   */
   private static final class Access {
     final int vertex;
     final LoadedTransaction transaction;
@@ -35,6 +38,7 @@ final class KeyDependencies {
     long lastIndex = InducedSubgraph.NO_TARGET;
     long minReadLength = InducedSubgraph.NO_SOURCE;
     long maxReadLength = InducedSubgraph.NO_TARGET;
+    boolean hasMissingRow;
 
     Access(int vertex, LoadedTransaction transaction) {
       this.vertex = vertex;
@@ -53,8 +57,19 @@ final class KeyDependencies {
     }
 
     void addRead(ObservedRead read) {
+      if (read.hasMissingRow()) {
+        hasMissingRow = true;
+        return;
+      }
       minReadLength = Math.min(minReadLength, read.values().size());
       maxReadLength = Math.max(maxReadLength, read.values().size());
+    }
+
+    long getMinReadLength(boolean isPredicate) {
+      if (isPredicate) {
+        return hasMissingRow ? 0 : InducedSubgraph.NO_SOURCE;
+      }
+      return minReadLength;
     }
 
     long getRank() {
@@ -101,20 +116,30 @@ final class KeyDependencies {
         EdgeKind.WRITE_READ,
         access -> new Endpoint(access.vertex, access.firstIndex, access.maxReadLength),
         (from, to) -> EdgeDraft.fromEdge(createWriteRead(from, to)));
+    addAntiDependencies(graph, /* isPredicate= */ false);
+    if (accessesByVertex.values().stream().anyMatch(access -> access.hasMissingRow)) {
+      addAntiDependencies(graph, /* isPredicate= */ true);
+    }
+  }
+
+  private void addAntiDependencies(InducedSubgraph graph, boolean isPredicate) {
     addRelation(
         graph,
-        EdgeKind.READ_WRITE,
-        access -> new Endpoint(access.vertex, access.minReadLength, access.lastIndex + 1),
-        (from, to) -> EdgeDraft.fromEdge(createReadWrite(from, to)));
+        EdgeKind.selectAntiDependency(isPredicate),
+        access ->
+            new Endpoint(access.vertex, access.getMinReadLength(isPredicate), access.lastIndex + 1),
+        (from, to) -> EdgeDraft.fromEdge(createReadWrite(from, to, isPredicate)));
     addRelation(
         graph,
-        EdgeKind.SNAPSHOT_WRITE_WRITE,
+        isPredicate ? EdgeKind.PREDICATE_SNAPSHOT_WRITE_WRITE : EdgeKind.SNAPSHOT_WRITE_WRITE,
         access ->
             new Endpoint(
                 access.vertex,
-                access.lastIndex >= 0 ? access.minReadLength : InducedSubgraph.NO_SOURCE,
+                access.lastIndex >= 0
+                    ? access.getMinReadLength(isPredicate)
+                    : InducedSubgraph.NO_SOURCE,
                 access.lastIndex + 1),
-        (from, to) -> EdgeDraft.fromEdge(createSnapshotWriteWrite(from, to)));
+        (from, to) -> EdgeDraft.fromEdge(createSnapshotWriteWrite(from, to, isPredicate)));
   }
 
   private void addRelation(
@@ -170,25 +195,34 @@ final class KeyDependencies {
         read.reference().operation());
   }
 
-  private Edge.ReadWrite createReadWrite(Access from, Access to) {
-    ObservedRead read =
-        from.transaction.findRead(key, each -> each.values().size() <= to.lastIndex);
-    return new Edge.ReadWrite(
-        from.getRank(),
-        to.getRank(),
-        history.formatKey(key),
-        history.formatElement(to.lastValue),
-        read.reference().operation());
+  private Edge createReadWrite(Access from, Access to, boolean isPredicate) {
+    String keyName = history.formatKey(key);
+    String element = history.formatElement(to.lastValue);
+    int operation = findEarlierRead(from, to, isPredicate);
+    return isPredicate
+        ? new Edge.PredicateReadWrite(from.getRank(), to.getRank(), keyName, element, operation)
+        : new Edge.ReadWrite(from.getRank(), to.getRank(), keyName, element, operation);
   }
 
-  private Edge createSnapshotWriteWrite(Access from, Access to) {
-    Edge.ReadWrite edge = createReadWrite(from, to);
-    return new Edge.SnapshotWriteWrite(
-        edge.from(),
-        edge.to(),
-        edge.key(),
-        history.formatElement(from.firstValue),
-        edge.element(),
-        edge.operation());
+  private Edge createSnapshotWriteWrite(Access from, Access to, boolean isPredicate) {
+    String keyName = history.formatKey(key);
+    String fromElement = history.formatElement(from.firstValue);
+    String toElement = history.formatElement(to.lastValue);
+    int operation = findEarlierRead(from, to, isPredicate);
+    return isPredicate
+        ? new Edge.PredicateSnapshotWriteWrite(
+            from.getRank(), to.getRank(), keyName, fromElement, toElement, operation)
+        : new Edge.SnapshotWriteWrite(
+            from.getRank(), to.getRank(), keyName, fromElement, toElement, operation);
+  }
+
+  /** Returns the index of a read of {@code from} that lacks the last append of {@code to}. */
+  private int findEarlierRead(Access from, Access to, boolean isPredicate) {
+    return from.transaction
+        .findRead(
+            key,
+            read -> read.hasMissingRow() == isPredicate && read.values().size() <= to.lastIndex)
+        .reference()
+        .operation();
   }
 }

@@ -28,7 +28,8 @@ final class LoadedTransaction {
   private final IntArrayList readOffsets = new IntArrayList();
 
   /** A read with a result, and the number of the transaction's appends to its key before it. */
-  record ObservedRead(ReadReference reference, LongList values, int earlierAppendCount) {}
+  record ObservedRead(
+      ReadReference reference, LongList values, int earlierAppendCount, boolean hasMissingRow) {}
 
   LoadedTransaction(long rank, RecordedTransaction recorded) {
     this.rank = rank;
@@ -47,13 +48,14 @@ final class LoadedTransaction {
       if (operation instanceof MicroOperation.Append append) {
         appends.add(append.value());
       } else if (isOk()
-          && operation instanceof MicroOperation.Read(_, List<Long> values)
-          && values != null) {
+          && operation instanceof MicroOperation.Read read
+          && read.values() instanceof List<Long> values) {
         reads.add(
             new ObservedRead(
                 new ReadReference(rank, index),
                 values instanceof LongList list ? list : new LongArrayList(values),
-                appends.size() - appendOffsets.topInt()));
+                appends.size() - appendOffsets.topInt(),
+                read.hasMissingRow()));
       }
     }
     addOffsets();

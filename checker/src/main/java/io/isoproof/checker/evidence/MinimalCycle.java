@@ -30,15 +30,18 @@ record MinimalCycle(
 
   /** A G-single cycle reads better with its one rw edge than with none. */
   private static void preferPlainAntiDependency(List<Edge> edges) {
-    if (edges.stream().anyMatch(Edge.ReadWrite.class::isInstance)) {
+    if (edges.stream().map(Edge::toItemEdge).anyMatch(Edge.ReadWrite.class::isInstance)) {
       return;
     }
     for (int index = edges.size() - 1; index >= 0; index--) {
-      if (edges.get(index) instanceof Edge.SnapshotWriteWrite edge) {
+      if (edges.get(index).toItemEdge() instanceof Edge.SnapshotWriteWrite edge) {
         edges.set(
             index,
-            new Edge.ReadWrite(
-                edge.from(), edge.to(), edge.key(), edge.toElement(), edge.operation()));
+            edges.get(index) instanceof Edge.Predicate
+                ? new Edge.PredicateReadWrite(
+                    edge.from(), edge.to(), edge.key(), edge.toElement(), edge.operation())
+                : new Edge.ReadWrite(
+                    edge.from(), edge.to(), edge.key(), edge.toElement(), edge.operation()));
         return;
       }
     }

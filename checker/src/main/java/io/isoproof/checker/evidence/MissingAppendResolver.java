@@ -192,7 +192,9 @@ final class MissingAppendResolver {
     int[] offsets = block.getOperationOffsets();
     for (int operation = offsets[row]; operation < offsets[row + 1]; operation++) {
       KeyReads reads = readsByKey.get(block.getKeys()[block.getKeyIndexes()[operation]]);
-      if (reads == null || block.getKinds()[operation] != TransactionBlock.READ) {
+      if (reads == null
+          || block.getKinds()[operation] != TransactionBlock.READ
+          || block.hasMissingRow(operation)) {
         continue;
       }
       if (kind != SweepKind.NONE) {

@@ -36,6 +36,7 @@ public final class DependencyGraph {
   private final RankSet sweptRanks = new RankSet();
   private long transactionCount;
   private boolean assumesCommittedReads;
+  private volatile boolean hasMissingRows;
 
   /** Creates an empty graph with {@code 2^pageShift} vertices in a page, at most 65,536. */
   public DependencyGraph(int pageShift, MappedPageLimiter pageLimiter, ReadAhead readAhead) {
@@ -138,6 +139,18 @@ public final class DependencyGraph {
   /** Between phases, makes {@link #mayHaveAborted} false for every vertex. */
   public void assumeCommittedReads() {
     assumesCommittedReads = true;
+  }
+
+  /** Returns false if the graph can have no predicate edge so far. */
+  public boolean hasMissingRows() {
+    return hasMissingRows;
+  }
+
+  /** Any thread calls this before it adds a predicate edge. */
+  public void noteMissingRow() {
+    if (!hasMissingRows) {
+      hasMissingRows = true;
+    }
   }
 
   /** Adds vertices without edges. No transaction may be added after an auxiliary vertex. */

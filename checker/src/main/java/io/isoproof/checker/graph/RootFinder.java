@@ -96,7 +96,7 @@ final class RootFinder {
       int kind = PendingEdge.getKind(eligibleEdges[index]);
       long source = PendingEdge.getSource(eligibleEdges[index]);
       int level = kind < EdgeKind.READ_WRITE ? RootLevel.DEPENDENCY : RootLevel.NONADJACENT;
-      if (kind == EdgeKind.READ_WRITE
+      if (EdgeKind.isAntiDependency(kind)
           && source >= baseVertex
           && source < baseVertex + graph.getPageSize()) {
         level = findLevelThroughReader(source, baseVertex + row, offsets, sortedEdges);
@@ -138,7 +138,7 @@ final class RootFinder {
       long source = Adjacency.getSource(sortedEdges[index], vertex);
       long bound = indeterminateRanks.contains(source) ? Long.MAX_VALUE : source;
       maxSource = Math.max(maxSource, bound);
-      if (Adjacency.getKind(sortedEdges[index]) != EdgeKind.READ_WRITE) {
+      if (!EdgeKind.isAntiDependency(Adjacency.getKind(sortedEdges[index]))) {
         maxDependencySource = Math.max(maxDependencySource, bound);
       }
     }

@@ -11,6 +11,7 @@ import io.isoproof.checker.inference.archive.ArchiveAllocators;
 import io.isoproof.checker.inference.finding.FindingSampler;
 import io.isoproof.checker.inference.finishing.BlockEndRanges;
 import io.isoproof.checker.inference.finishing.CommittedWriteOrder;
+import io.isoproof.checker.inference.finishing.KeyFinisher;
 import io.isoproof.checker.inference.finishing.LostWriteDetector;
 import io.isoproof.checker.inference.grouping.BlockSummary;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
@@ -248,7 +249,8 @@ public final class Inference {
             .sorted()
             .toArray();
     long firstVertex = getAnalyzedCount();
-    graph.growTo(firstVertex, auxiliaryKeys.length);
+    long verticesPerKey = KeyFinisher.AUXILIARY_VERTICES_PER_KEY;
+    graph.growTo(firstVertex, verticesPerKey * auxiliaryKeys.length);
     List<WorkerPool.Task> tasks = new ArrayList<>();
     for (int start = 0; start < auxiliaryKeys.length; start += AUXILIARY_VERTICES_PER_TASK) {
       int from = start;
@@ -261,7 +263,8 @@ public final class Inference {
                   .get(worker)
                   .finisher
                   .linkAuxiliaryVertex(
-                      keys.loadState(worker, auxiliaryKeys[index]), firstVertex + index);
+                      keys.loadState(worker, auxiliaryKeys[index]),
+                      firstVertex + verticesPerKey * index);
             }
           });
     }

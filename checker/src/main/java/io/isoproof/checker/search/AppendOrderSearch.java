@@ -223,7 +223,7 @@ public final class AppendOrderSearch implements AutoCloseable {
   }
 
   private void pushCommitPredecessor(long source, long target, int kind) {
-    if (kind == EdgeKind.READ_WRITE) {
+    if (EdgeKind.isAntiDependency(kind) && automaton.allowsKind(kind)) {
       pushEvent(packStart(source));
     }
   }

@@ -87,7 +87,10 @@ public final class CycleAutomaton {
       case EdgeKind.WRITE_WRITE -> true;
       case EdgeKind.WRITE_READ -> type.getCycleClass().includes(CycleClass.G1C);
       case EdgeKind.PROCESS -> type.getOrderScope().includes(OrderScope.PROCESS);
-      default -> type.getCycleClass().includes(CycleClass.G_SINGLE);
+      default ->
+          EdgeKind.isPredicate(kind)
+              ? type.hasPredicateEdges()
+              : type.getCycleClass().includes(CycleClass.G_SINGLE);
     };
   }
 
@@ -95,7 +98,7 @@ public final class CycleAutomaton {
     if (type.getCycleClass() == CycleClass.G2 || kind == EdgeKind.READ_AUXILIARY) {
       return state;
     }
-    if (kind == EdgeKind.READ_WRITE) {
+    if (EdgeKind.isAntiDependency(kind)) {
       return state == UNRESTRICTED ? RESTRICTED : REJECTED;
     }
     return type.getCycleClass() == CycleClass.G_SINGLE ? state : UNRESTRICTED;

@@ -77,9 +77,9 @@ final class CycleClassifier {
       if (kinds[index] == NO_KIND) {
         return false;
       }
-      if (kinds[index] == EdgeKind.READ_WRITE) {
+      if (EdgeKind.isAntiDependency(kinds[index])) {
         readWriteCount++;
-        hasAdjacentReadWrites |= kinds[(index + 1) % kinds.length] == EdgeKind.READ_WRITE;
+        hasAdjacentReadWrites |= EdgeKind.isAntiDependency(kinds[(index + 1) % kinds.length]);
       }
     }
     return switch (cycleClass) {
@@ -94,7 +94,8 @@ final class CycleClassifier {
     IntList otherWriters = new IntArrayList();
     for (int index = 0; index < kinds.length; index++) {
       switch (kinds[index]) {
-        case EdgeKind.READ_WRITE -> missedWriters.add((index + 1) % kinds.length);
+        case EdgeKind.READ_WRITE, EdgeKind.PREDICATE_READ_WRITE ->
+            missedWriters.add((index + 1) % kinds.length);
         case EdgeKind.PROCESS, EdgeKind.REALTIME -> {}
         default -> otherWriters.add(index);
       }

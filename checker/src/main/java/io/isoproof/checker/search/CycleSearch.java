@@ -54,7 +54,7 @@ public final class CycleSearch {
 
   private final WorkerPool pool;
 
-  private final List<AnomalyType> searchedTypes;
+  private final Set<AnomalyType> requestedTypes;
   private final long visitsPerPage;
   private final WorkerLocal<DepthFirstSearch> searches;
   private final GroupSearch groupSearch;
@@ -73,6 +73,11 @@ public final class CycleSearch {
   private final Map<AnomalyType, BitSet> settledPagesByType = new EnumMap<>(AnomalyType.class);
 
   private @Nullable PageVersions latestVersions;
+
+  /** Whether the last update searched the types with predicate edges. */
+  private boolean searchesPredicateEdges;
+
+  private List<AnomalyType> searchedTypes;
 
   /** Creates a search for {@code types}, which must contain each type that one of them includes. */
   public CycleSearch(
@@ -99,17 +104,35 @@ public final class CycleSearch {
     this.pool = pool;
 
     this.visitsPerPage = visitsPerPage;
-    searchedTypes =
-        types.stream()
-            .filter(AnomalyType::isCycle)
-            .map(CycleTypes::getSearchedType)
-            .distinct()
-            .sorted()
-            .toList();
+    requestedTypes = types;
+    searchedTypes = listSearchedTypes(types);
     reach = new IndeterminateReach(graph, timelines);
     searches =
         new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timelines, reach, vertexFilter));
     groupSearch = new GroupSearch(graph, timeline, pool, searches);
+  }
+
+  /**
+   * Returns the narrowest type that has the same cycles as {@code type} in the graph of the last
+   * update. A history without a missing row thereby costs no search for a predicate type.
+   */
+  public AnomalyType narrowType(AnomalyType type) {
+    return type.hasPredicateEdges() && !searchesPredicateEdges
+        ? AnomalyType.ofCycle(type.getCycleClass(), type.getOrderScope())
+        : type;
+  }
+
+  private AnomalyType getSearchedType(AnomalyType type) {
+    return CycleTypes.getSearchedType(narrowType(type));
+  }
+
+  private List<AnomalyType> listSearchedTypes(Set<AnomalyType> types) {
+    return types.stream()
+        .filter(AnomalyType::isCycle)
+        .map(this::getSearchedType)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /**
@@ -121,8 +144,6 @@ public final class CycleSearch {
   public CycleSearch createSearchOn(
       TimelineUnion union, Set<AnomalyType> types, BitSet excludedClusters) {
     BitSet timedPages = union.selectSupplementedPages();
-    List<AnomalyType> otherTypes =
-        types.stream().filter(AnomalyType::isCycle).map(CycleTypes::getSearchedType).toList();
     return new CycleSearch(
         graph,
         union,
@@ -133,7 +154,7 @@ public final class CycleSearch {
           PageResult result = results.get(page);
           return result.dependsOn(timedPages)
               || (candidatePages.get(page)
-                  && otherTypes.stream()
+                  && listSearchedTypes(types).stream()
                       .anyMatch(type -> result.isCyclic(type) || result.isUndecided(type)));
         },
         excludedClusters.isEmpty()
@@ -186,6 +207,12 @@ public final class CycleSearch {
   }
 
   private void updatePages(IntPredicate isOutdated) {
+    if (graph.hasMissingRows() && !searchesPredicateEdges) {
+      searchesPredicateEdges = true;
+      searchedTypes = listSearchedTypes(requestedTypes);
+      // An acyclic page stays so for the wider types until it is stale, as it has no such edge.
+      candidatePages.stream().forEach(results::remove);
+    }
     reach.updateBounds();
     PageVersions versions = new PageVersions(graph, timeline, reach);
     latestVersions = versions;
@@ -276,7 +303,7 @@ public final class CycleSearch {
     PageResult result = results.get(pageIndex);
     List<AnomalyType> possibleTypes = new ArrayList<>(0);
     for (AnomalyType type : types) {
-      AnomalyType searchedType = CycleTypes.getSearchedType(type);
+      AnomalyType searchedType = getSearchedType(type);
       if ((result.isCyclic(searchedType) || result.isUndecided(searchedType))
           && !isSettled(pageIndex, searchedType)) {
         possibleTypes.add(type);
@@ -296,7 +323,7 @@ public final class CycleSearch {
 
   /** Returns the number of pages that own a cycle of the graph for {@code type}. */
   public int countCyclicPages(AnomalyType type) {
-    AnomalyType searchedType = CycleTypes.getSearchedType(type);
+    AnomalyType searchedType = getSearchedType(type);
     return listPages(result -> result.isCyclic(searchedType)).size();
   }
 
@@ -305,7 +332,7 @@ public final class CycleSearch {
    * the pages whose own search found one. For G-single, it may miss them among other cycles.
    */
   public List<CycleCandidate> findExamples(AnomalyType type, int count) {
-    AnomalyType searchedType = CycleTypes.getSearchedType(type);
+    AnomalyType searchedType = getSearchedType(type);
     List<Integer> specificPages = listSpecificPages(searchedType);
     List<CycleCandidate> cycles = findShortCycles(type, selectEvenly(specificPages, count), count);
     if (cycles.isEmpty() && type == searchedType) {
@@ -330,7 +357,7 @@ public final class CycleSearch {
    * #findExamples}, such as those that a later loss of data causes.
    */
   public Optional<CycleCandidate> findEarliestCycle(AnomalyType type, long endRank) {
-    AnomalyType searchedType = CycleTypes.getSearchedType(type);
+    AnomalyType searchedType = getSearchedType(type);
     List<Integer> pageIndexes =
         listUnsettledPages(searchedType).stream()
             .filter(page -> graph.getPage(page).getBaseVertex() < endRank)
@@ -361,7 +388,7 @@ public final class CycleSearch {
    */
   public List<CycleCandidate> findRemainingCycles(
       AnomalyType type, boolean exact, boolean hasNarrowerCycle) {
-    AnomalyType searchedType = CycleTypes.getSearchedType(type);
+    AnomalyType searchedType = getSearchedType(type);
     if (type != searchedType) {
       return exact ? findSingleCycles(type, searchedType) : List.of();
     }

@@ -12,10 +12,7 @@ public final class CycleTypes {
 
   /** Returns whether the graph for {@code type} contains every cycle of type {@code other}. */
   public static boolean includes(AnomalyType type, AnomalyType other) {
-    return type.isCycle()
-        && other.isCycle()
-        && type.getCycleClass().includes(other.getCycleClass())
-        && type.getOrderScope().includes(other.getOrderScope());
+    return type.includesCycles(other);
   }
 
   /** Returns the types that {@code type} includes: by scope, and then most severe first. */
@@ -37,7 +34,7 @@ public final class CycleTypes {
   /** Returns the narrowest type that includes {@code type} and reduces to acyclicity. */
   static AnomalyType getSearchedType(AnomalyType type) {
     return type.getCycleClass() == CycleClass.G_SINGLE
-        ? AnomalyType.ofCycle(CycleClass.G_NONADJACENT, type.getOrderScope())
+        ? type.withCycleClass(CycleClass.G_NONADJACENT)
         : type;
   }
 }

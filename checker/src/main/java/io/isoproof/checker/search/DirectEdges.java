@@ -35,7 +35,7 @@ record DirectEdges(
         long edge = part.edges().get(index);
         long source = Adjacency.getSource(edge, rank);
         if (graph.isAuxiliary(source)) {
-          visitReaders(source, rank, sink);
+          visitReaders(source, rank, Adjacency.getKind(edge), sink);
         } else {
           sink.acceptEdge(source, rank, Adjacency.getKind(edge));
         }
@@ -68,11 +68,11 @@ record DirectEdges(
     return isIndeterminate(rank) == isIndeterminate(other) ? rank < other : isIndeterminate(other);
   }
 
-  private void visitReaders(long auxiliaryVertex, long writer, EdgeSink sink) {
+  private void visitReaders(long auxiliaryVertex, long writer, int kind, EdgeSink sink) {
     footprint.includePage(graph.getPageIndex(auxiliaryVertex));
     if (graph.countPredecessors(auxiliaryVertex) <= MAX_AUXILIARY_READER_COUNT) {
       graph.visitPredecessors(
-          auxiliaryVertex, (reader, _, _) -> sink.acceptEdge(reader, writer, EdgeKind.READ_WRITE));
+          auxiliaryVertex, (reader, _, _) -> sink.acceptEdge(reader, writer, kind));
     } else {
       hasOmittedEdges.set(true);
     }

@@ -23,7 +23,7 @@ import java.util.Optional;
  * page of the other transaction counts it. One thread owns an instance.
  */
 final class PairCounter {
-  private static final int KIND_COUNT = 1 << EdgeKind.BITS;
+  private static final int KIND_COUNT = EdgeKind.COUNT;
   private static final int REALTIME_BIT = 1 << EdgeKind.REALTIME;
   private static final int PREFETCH_BATCH_SIZE = 64;
 

@@ -64,7 +64,8 @@ final class SingleCycleFinder implements AutoCloseable {
       graph.visitPredecessors(
           vertex,
           (source, target, kind) -> {
-            if ((kind == EdgeKind.READ_WRITE || kind == EdgeKind.READ_AUXILIARY)
+            if ((EdgeKind.isAntiDependency(kind) || kind == EdgeKind.READ_AUXILIARY)
+                && automaton.allowsKind(kind)
                 && isMember.test(source)
                 && isMember.test(target)) {
               writersByReader.addValue(source, target);

@@ -8,6 +8,7 @@ import io.isoproof.checker.Checker;
 import io.isoproof.checker.RandomlyTunedChecker;
 import io.isoproof.checker.Verdict;
 import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CheckerOracleTest {
   private static final int MAX_COUNTEREXAMPLE_COUNT = 5;
   private static final long FIRST_SEED = Long.getLong("oracle.firstSeed", 0);
-  private static final long HISTORY_COUNT = Long.getLong("oracle.histories", 3_000);
+  private static final long HISTORY_COUNT = Long.getLong("oracle.histories", 4_500);
 
   @Test
   void agreesWithTheOracle() {
@@ -59,6 +60,10 @@ class CheckerOracleTest {
             "timeouts count as commits",
             "false anomaly",
             each -> replaceIndeterminate(each, Outcome.OK)),
+        createDefect(
+            "a missing row counts as a read by key",
+            "false anomaly",
+            CheckerOracleTest::removeQueries),
         createDefect(
             "process order is ignored",
             "missed violation",
@@ -136,6 +141,25 @@ class CheckerOracleTest {
     return transaction.outcome() == Outcome.INDETERMINATE
         ? copyWith(transaction, transaction.process(), outcome, transaction.timing().endStamp())
         : transaction;
+  }
+
+  private static RecordedTransaction removeQueries(RecordedTransaction transaction) {
+    return new RecordedTransaction(
+        transaction.id(),
+        transaction.process(),
+        transaction.outcome(),
+        transaction.sweep(),
+        transaction.microOperations().stream()
+            .map(
+                each ->
+                    each instanceof MicroOperation.Read read
+                        ? new MicroOperation.Read(read.key(), read.values())
+                        : each)
+            .toList(),
+        transaction.timing(),
+        null,
+        null,
+        null);
   }
 
   private static RecordedTransaction copyWith(

@@ -265,7 +265,8 @@ class ClusterVerdictTest {
                 operation ->
                     switch (operation) {
                       case Append append -> new Append(offset + append.key(), append.value());
-                      case Read read -> new Read(offset + read.key(), read.values());
+                      case Read read ->
+                          new Read(offset + read.key(), read.values(), read.queryKind());
                     })
             .toList(),
         transaction.timing(),

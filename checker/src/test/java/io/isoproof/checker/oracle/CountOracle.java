@@ -125,7 +125,10 @@ record CountOracle(List<RecordedTransaction> history, boolean permitsDirtyReads)
     return hasCommitted(writer, reader -> reader.sweep() || !permitsDirtyReads)
         && !isObserved(append, RecordedTransaction::sweep)
         && sweep.stream()
-            .filter(reader -> streamReads(reader).anyMatch(read -> read.key() == append.key()))
+            .filter(
+                reader ->
+                    streamReads(reader)
+                        .anyMatch(read -> read.key() == append.key() && !read.hasMissingRow()))
             .anyMatch(
                 reader ->
                     history.indexOf(writer) < history.indexOf(sweep.getFirst())
@@ -207,9 +210,9 @@ record CountOracle(List<RecordedTransaction> history, boolean permitsDirtyReads)
     record Update(RecordedTransaction updater, Read version) {}
     Set<Read> updatedVersions = new HashSet<>();
     return streamObservations()
-        .filter(each -> each.listEarlierAppends().isEmpty())
+        .filter(each -> each.listEarlierAppends().isEmpty() && !each.read().hasMissingRow())
         .filter(each -> streamAppends(each.reader()).anyMatch(it -> it.key() == each.read().key()))
-        .map(each -> new Update(each.reader(), each.read()))
+        .map(each -> new Update(each.reader(), new Read(each.read().key(), each.read().values())))
         .distinct()
         .filter(update -> !updatedVersions.add(update.version()))
         .map(Update::updater)

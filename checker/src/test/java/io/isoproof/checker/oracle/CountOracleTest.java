@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 /** Compares the counts with brute force. Set {@code -Doracle.histories=1000000} for a long run. */
 class CountOracleTest {
   private static final long FIRST_SEED = Long.getLong("oracle.firstSeed", 0);
-  private static final long HISTORY_COUNT = Long.getLong("oracle.histories", 3_000);
+  private static final long HISTORY_COUNT = Long.getLong("oracle.histories", 4_500);
   private static final List<ConsistencyModel> MODELS =
       ConsistencyModel.listReportedModels(List.of());
 
@@ -56,7 +56,12 @@ class CountOracleTest {
             AnomalyType.G_NONADJACENT_ITEM_PROCESS,
             AnomalyType.G_NONADJACENT_ITEM_REALTIME,
             AnomalyType.G2_ITEM_PROCESS,
-            AnomalyType.G2_ITEM_REALTIME);
+            AnomalyType.G2_ITEM_REALTIME,
+            AnomalyType.G_NONADJACENT,
+            AnomalyType.G_NONADJACENT_PROCESS,
+            AnomalyType.G_NONADJACENT_REALTIME,
+            AnomalyType.G2_PROCESS,
+            AnomalyType.G2_REALTIME);
   }
 
   /** Gives the transaction at rank r the node "nr" and the wall time of r seconds. */
@@ -132,11 +137,17 @@ class CountOracleTest {
             .toList();
     if (!counts.stream().allMatch(AnomalyCount::exact)) {
       assertThat(actual).as("lower bound of %s", type).hasSizeBetween(1, expected.size());
-      assertThat(
-              Stream.of(AnomalyType.INCOMPATIBLE_ORDER, AnomalyType.DUPLICATE_ELEMENTS)
-                  .flatMap(cause -> oracle.listAnomalies(cause).stream()))
-          .as("the cause of the lower bound of %s", type)
-          .isNotEmpty();
+      Stream<RecordedTransaction> causes =
+          type == AnomalyType.LOST_WRITE
+              ? oracle.history().stream()
+                  .filter(
+                      each ->
+                          each.sweep()
+                              && Oracle.streamReads(each)
+                                  .anyMatch(MicroOperation.Read::hasMissingRow))
+              : Stream.of(AnomalyType.INCOMPATIBLE_ORDER, AnomalyType.DUPLICATE_ELEMENTS)
+                  .flatMap(cause -> oracle.listAnomalies(cause).stream());
+      assertThat(causes).as("the cause of the lower bound of %s", type).isNotEmpty();
     } else if (CountOracle.hasDefinedTransaction(type)) {
       assertThat(actual).as("%s", type).containsExactlyInAnyOrderElementsOf(expected);
     } else {

@@ -37,7 +37,8 @@ final class CycleEnumeration {
   private boolean canClosePath(AnomalyType type, List<Integer> path, String edges) {
     for (int next = path.getFirst(); next < transactions.size(); next++) {
       boolean isDependency = hasDependency(type, path.getLast(), next);
-      if (next == path.getLast() || !(isDependency || hasAntiDependency(path.getLast(), next))) {
+      if (next == path.getLast()
+          || !(isDependency || hasAntiDependency(type, path.getLast(), next))) {
         continue;
       }
       String extendedEdges = edges + (isDependency ? "d" : "r");
@@ -74,8 +75,9 @@ final class CycleEnumeration {
         || (type.getOrderScope() == OrderScope.REALTIME && Oracle.endsBefore(source, target));
   }
 
-  private boolean hasAntiDependency(int sourceIndex, int targetIndex) {
+  private boolean hasAntiDependency(AnomalyType type, int sourceIndex, int targetIndex) {
     return streamOrderedReads(transactions.get(sourceIndex))
+        .filter(read -> type.hasPredicateEdges() || !read.hasMissingRow())
         .anyMatch(
             read -> findLastIndex(read, transactions.get(targetIndex)) == read.values().size());
   }

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** The direct edges of a small history, by rank, and every simple cycle of them. */
 final class DirectGraph {
   private static final List<String> KINDS =
-      List.of("wr", "ww", "process", "realtime", "snapshot-ww", "rw");
+      List.of("wr", "ww", "process", "realtime", "snapshot-ww", "snapshot-wwp", "rw", "rwp");
 
   /** {@code edgeKinds} has the kind of the edge from each of {@code ranks} to the next. */
   record Cycle(AnomalyType type, List<Integer> ranks, List<String> edgeKinds) {
@@ -32,7 +32,7 @@ final class DirectGraph {
       IntStream.Builder missedWriters = IntStream.builder();
       IntStream.Builder writers = IntStream.builder();
       for (int index = 0; index < ranks.size(); index++) {
-        if (edgeKinds.get(index).equals("rw")) {
+        if (edgeKinds.get(index).startsWith("rw")) {
           missedWriters.add(ranks.get((index + 1) % ranks.size()));
         } else if (edgeKinds.get(index).contains("w")) {
           writers.add(ranks.get(index));
@@ -101,11 +101,12 @@ final class DirectGraph {
           .findFirst()
           .ifPresent(kinds::add);
     }
+    List<String> itemKinds = kinds.stream().map(kind -> kind.replace("rwp", "rw")).toList();
     boolean matchesClass =
         switch (type.getCycleClass()) {
           case G0 -> ranks.stream().allMatch(rank -> history.get(rank).outcome() == Outcome.OK);
-          case G_SINGLE -> Collections.frequency(kinds, "rw") <= 1;
-          case G_NONADJACENT -> !(String.join(" ", kinds) + " ").repeat(2).contains("rw rw");
+          case G_SINGLE -> Collections.frequency(itemKinds, "rw") <= 1;
+          case G_NONADJACENT -> !(String.join(" ", itemKinds) + " ").repeat(2).contains("rw rw");
           case G1C, G2 -> true;
         };
     return matchesClass && kinds.size() == ranks.size()
@@ -117,6 +118,7 @@ final class DirectGraph {
     return switch (kind) {
       case "ww" -> true;
       case "wr" -> type.getCycleClass().includes(CycleClass.G1C);
+      case "rwp", "snapshot-wwp" -> type.hasPredicateEdges();
       case "process" -> type.getOrderScope().includes(OrderScope.PROCESS);
       case "realtime" -> type.getOrderScope() == OrderScope.REALTIME;
       default -> type.getCycleClass().includes(CycleClass.G_SINGLE);
@@ -155,6 +157,7 @@ final class DirectGraph {
       edges.add(new Edge(writers.get(index - 1), writers.get(index), "ww"));
     }
     List<Integer> lastReaders = new ArrayList<>();
+    List<Integer> lastPredicateReaders = new ArrayList<>();
     for (int reader = 0; reader < history.size(); reader++) {
       for (Read read : streamReads(history.get(reader)).filter(reads::contains).toList()) {
         int seenCount = listWriters(key, read.values()).size();
@@ -162,13 +165,13 @@ final class DirectGraph {
           edges.add(new Edge(writers.get(seenCount - 1), reader, "wr"));
         }
         if (seenCount < writers.size()) {
-          edges.add(new Edge(reader, writers.get(seenCount), "rw"));
+          edges.add(new Edge(reader, writers.get(seenCount), read.hasMissingRow() ? "rwp" : "rw"));
         } else {
-          lastReaders.add(reader);
+          (read.hasMissingRow() ? lastPredicateReaders : lastReaders).add(reader);
         }
       }
     }
-    addUnreadEdges(
+    List<Integer> unreadWriters =
         IntStream.range(0, history.size())
             .filter(rank -> oracle.hasCommitted(history.get(rank), _ -> true))
             .filter(
@@ -176,22 +179,24 @@ final class DirectGraph {
                     streamAppends(history.get(rank))
                         .anyMatch(append -> append.key() == key && !order.contains(append.value())))
             .boxed()
-            .toList(),
-        writers.isEmpty() ? -1 : writers.getLast(),
-        lastReaders);
+            .toList();
+    int lastWriter = writers.isEmpty() ? -1 : writers.getLast();
+    addUnreadEdges(unreadWriters, lastWriter, lastReaders, "");
+    addUnreadEdges(unreadWriters, lastWriter, lastPredicateReaders, "p");
   }
 
   /** The first reader that also appends stands for all such readers. */
-  private void addUnreadEdges(List<Integer> writers, int lastWriter, List<Integer> lastReaders) {
+  private void addUnreadEdges(
+      List<Integer> writers, int lastWriter, List<Integer> lastReaders, String kindSuffix) {
     int firstAppender = lastReaders.stream().filter(writers::contains).findFirst().orElse(-1);
     for (int writer : writers) {
       edges.add(new Edge(lastWriter, writer, "ww"));
-      edges.add(new Edge(firstAppender, writer, "snapshot-ww"));
+      edges.add(new Edge(firstAppender, writer, "snapshot-ww" + kindSuffix));
       for (int reader : lastReaders) {
         edges.add(
             writers.contains(reader)
-                ? new Edge(reader, firstAppender, "snapshot-ww")
-                : new Edge(reader, writer, "rw"));
+                ? new Edge(reader, firstAppender, "snapshot-ww" + kindSuffix)
+                : new Edge(reader, writer, "rw" + kindSuffix));
       }
     }
   }

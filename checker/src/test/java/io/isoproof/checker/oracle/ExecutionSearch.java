@@ -61,7 +61,12 @@ final class ExecutionSearch {
                           containsPredecessors(snapshot, next)
                               && !hasWriteConflict(next, snapshot)
                               && readsFromSnapshot(next, snapshot));
-          case "repeatable-read" -> matchesAllReads(next, this::readsLatestVersion);
+          // A read locks the rows that it returns, so a missing row can be inserted at any time.
+          case "repeatable-read" ->
+              matchesAllReads(
+                  next,
+                  (read, ownAppends) ->
+                      read.hasMissingRow() || readsLatestVersion(read, ownAppends));
           case "read-committed" ->
               matchesAllReads(
                   next,

@@ -62,7 +62,8 @@ record Oracle(List<RecordedTransaction> history) {
           .flatMap(Oracle::streamAppends)
           .anyMatch(
               append ->
-                  readsKey(sweep, append.key())
+                  streamReads(sweep)
+                          .anyMatch(read -> read.key() == append.key() && !read.hasMissingRow())
                       && finalReaders.stream().noneMatch(reader -> observes(reader, append)))) {
         return true;
       }

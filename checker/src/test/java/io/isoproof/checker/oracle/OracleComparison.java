@@ -36,7 +36,12 @@ final class OracleComparison {
 
   /** The types that have a search of their own. */
   private static final AnomalyType[] SINGLE_TYPES = {
-    AnomalyType.G_SINGLE_ITEM, AnomalyType.G_SINGLE_ITEM_PROCESS, AnomalyType.G_SINGLE_ITEM_REALTIME
+    AnomalyType.G_SINGLE_ITEM,
+    AnomalyType.G_SINGLE_ITEM_PROCESS,
+    AnomalyType.G_SINGLE_ITEM_REALTIME,
+    AnomalyType.G_SINGLE,
+    AnomalyType.G_SINGLE_PROCESS,
+    AnomalyType.G_SINGLE_REALTIME
   };
 
   private final SeededChecker checker;

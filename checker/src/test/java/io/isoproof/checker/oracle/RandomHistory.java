@@ -4,6 +4,7 @@ import io.isoproof.history.MicroOperation;
 import io.isoproof.history.MicroOperation.Append;
 import io.isoproof.history.MicroOperation.Read;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import java.util.ArrayList;
@@ -26,6 +27,11 @@ final class RandomHistory {
   private final int keyCount;
   private final int processCount;
   private final int maxDuration;
+
+  /** Chooses the reads that queries answer, in a third of the histories. */
+  private final SplittableRandom queryRandom;
+
+  private final boolean hasQueries;
 
   /** The transactions in commit order, before their reads have results. */
   private final List<Plan> plans = new ArrayList<>();
@@ -70,6 +76,8 @@ final class RandomHistory {
     keyCount = random.nextInt(1, 6);
     processCount = random.nextInt(2, 12);
     maxDuration = random.nextInt(1, 8);
+    queryRandom = new SplittableRandom(seed).split();
+    hasQueries = queryRandom.nextInt(3) == 0;
   }
 
   static List<RecordedTransaction> generateHistory(long seed) {
@@ -176,7 +184,7 @@ final class RandomHistory {
           operation instanceof Read && (plan.outcome() == Outcome.OK || drawOneIn(3));
       operations.add(
           hasResult
-              ? new Read(key, executeRead(plan, key, snapshots[key], operations))
+              ? new Read(key, executeRead(plan, key, snapshots[key], operations), drawQueryKind())
               : operation);
     }
     Timing timing =
@@ -193,6 +201,10 @@ final class RandomHistory {
         null,
         null,
         null);
+  }
+
+  private QueryKind drawQueryKind() {
+    return hasQueries ? QueryKind.fromCode(queryRandom.nextInt(3)) : QueryKind.NONE;
   }
 
   private List<Long> executeRead(

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.MicroOperation.Append;
 import io.isoproof.history.MicroOperation.Read;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,10 +71,11 @@ final class Shrinker {
   }
 
   private static MicroOperation filterRead(MicroOperation operation, List<MicroOperation> removed) {
-    return operation instanceof Read(long key, List<Long> values) && values != null
+    return operation instanceof Read(long key, List<Long> values, QueryKind kind) && values != null
         ? new Read(
             key,
-            values.stream().filter(value -> !removed.contains(new Append(key, value))).toList())
+            values.stream().filter(value -> !removed.contains(new Append(key, value))).toList(),
+            kind)
         : operation;
   }
 

@@ -508,7 +508,7 @@ final class SimulatedDatabase {
           reads.addCommit(simulator.getNowMillis(), append.key(), hasRead);
         }
         case MicroOperation.Append _ -> reads.isRepeated |= hasRead;
-        case MicroOperation.Read(long key, List<Long> values) when !isWorkload && !hasAppend ->
+        case MicroOperation.Read(long key, List<Long> values, _) when !isWorkload && !hasAppend ->
             reads.addRead(simulator.getNowMillis(), nodeIndex, key, values);
         default -> {}
       }

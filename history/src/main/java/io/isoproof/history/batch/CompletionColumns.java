@@ -6,6 +6,7 @@ import static io.isoproof.history.codec.PackedColumns.readColumn;
 import static io.isoproof.history.codec.PackedColumns.writeColumn;
 
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.codec.ByteReader;
@@ -41,7 +42,7 @@ public final class CompletionColumns {
   public final LongArrayList databaseTransactionIds = new LongArrayList();
   public final RequestColumns requests = new RequestColumns();
 
-  /** By read, the length of its list plus 1, or 0 if it has no result. */
+  /** By read, one of the {@link ResultCodes}. */
   public final LongArrayList resultCodes = new LongArrayList();
 
   /** The lists of all reads, in order. */
@@ -109,9 +110,11 @@ public final class CompletionColumns {
     for (int row = 0; row < getRowCount(); row++) {
       requests.copyRequest(row, request);
       for (int index = 0; index < request.getOperationCount(); index++) {
-        int length = request.isAppend(index) ? -1 : (int) resultCodes.getLong(read++) - 1;
+        long code = request.isAppend(index) ? 0 : resultCodes.getLong(read++);
+        int length = ResultCodes.getLength(code);
         if (length >= 0) {
           request.setResult(index, elements.elements(), elementOffset, length);
+          request.setQueryKind(index, QueryKind.fromCode(ResultCodes.getQueryKindCode(code)));
           elementOffset += length;
         }
       }
@@ -154,10 +157,10 @@ public final class CompletionColumns {
   }
 
   private void readResults(ByteReader reader, int readCount) {
-    readBoundedColumn(reader, readCount, resultCodes, "list length + 1", Integer.MAX_VALUE);
+    readBoundedColumn(reader, readCount, resultCodes, "result code", ResultCodes.MAX_CODE);
     long elementCount = 0;
     for (int read = 0; read < readCount; read++) {
-      elementCount += Math.max(0, (int) resultCodes.getLong(read) - 1);
+      elementCount += ResultCodes.countElements(resultCodes.getLong(read));
     }
     checkBound("element count", elementCount, BatchFormat.MAX_VALUE_COUNT);
     readColumn(reader, (int) elementCount, elements);

@@ -1,6 +1,7 @@
 package io.isoproof.history.batch;
 
 import io.isoproof.history.MicroOperation;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
@@ -23,6 +24,7 @@ public final class Request {
   private SweepKind sweepKind = SweepKind.NONE;
   private int operationCount;
   private boolean[] appendFlags = new boolean[4];
+  private byte[] queryKinds = new byte[4];
   private long[] keys = new long[4];
 
   /** The value of an append, or the packed range of a read in {@link #elements}. */
@@ -53,6 +55,11 @@ public final class Request {
     System.arraycopy(values, offset, elements, start, length);
   }
 
+  /** Records how the result of the read at {@code index} was read. */
+  public void setQueryKind(int index, QueryKind queryKind) {
+    queryKinds[index] = queryKind.getCode();
+  }
+
   /** Replaces the contents with one row of {@code block}. */
   public void copyRow(TransactionBlock block, int row) {
     reset(block.getSweepKind(row));
@@ -70,6 +77,7 @@ public final class Request {
         int offset = TransactionBlock.getReadOffset(argument);
         int length = TransactionBlock.getReadLength(argument);
         setResult(operationCount - 1, block.getElements(), offset, length);
+        queryKinds[operationCount - 1] = block.getQueryKinds()[operation];
       }
     }
   }
@@ -85,6 +93,7 @@ public final class Request {
           List<Long> values = read.values();
           if (values != null) {
             setResult(operationCount - 1, new LongArrayList(values).elements(), 0, values.size());
+            setQueryKind(operationCount - 1, read.queryKind());
           }
         }
       }
@@ -149,7 +158,7 @@ public final class Request {
     for (int index = 0; index < operationCount; index++) {
       if (!appendFlags[index]) {
         int length = TransactionBlock.getReadLength(arguments[index]);
-        resultCodes.add(length + 1L);
+        resultCodes.add(ResultCodes.packCode(length, queryKinds[index]));
         if (length > 0) {
           int offset = TransactionBlock.getReadOffset(arguments[index]);
           resultElements.addElements(resultElements.size(), elements, offset, length);
@@ -185,7 +194,9 @@ public final class Request {
     int start = TransactionBlock.getReadOffset(argument);
     int end = start + TransactionBlock.getReadLength(argument);
     return new MicroOperation.Read(
-        keys[index], new LongImmutableList(Arrays.copyOfRange(elements, start, end)));
+        keys[index],
+        new LongImmutableList(Arrays.copyOfRange(elements, start, end)),
+        QueryKind.fromCode(queryKinds[index]));
   }
 
   private int reserveResult(int index, int length) {
@@ -202,10 +213,12 @@ public final class Request {
   private void addOperation(boolean isAppend, long key, long argument) {
     if (operationCount == keys.length) {
       appendFlags = Arrays.copyOf(appendFlags, 2 * operationCount);
+      queryKinds = Arrays.copyOf(queryKinds, 2 * operationCount);
       keys = Arrays.copyOf(keys, 2 * operationCount);
       arguments = Arrays.copyOf(arguments, 2 * operationCount);
     }
     appendFlags[operationCount] = isAppend;
+    queryKinds[operationCount] = QueryKind.NONE.getCode();
     keys[operationCount] = key;
     arguments[operationCount++] = argument;
   }

@@ -74,7 +74,10 @@ final class BlockCodec {
     for (int operation = 0; operation < block.getOperationCount(); operation++) {
       byte kind = block.getKinds()[operation];
       long argument = block.getArguments()[operation];
-      writer.writeUnsigned((long) block.getKeyIndexes()[operation] << 2 | kind);
+      writer.writeUnsigned(
+          (long) block.getKeyIndexes()[operation] << 4
+              | block.getQueryKinds()[operation] << 2
+              | kind);
       if (kind == TransactionBlock.APPEND) {
         writer.writeSigned(argument);
       } else if (kind == TransactionBlock.READ) {
@@ -89,7 +92,8 @@ final class BlockCodec {
       long header = reader.readUnsigned();
       byte kind = (byte) (header & 3);
       block.getKinds()[operation] = kind;
-      block.getKeyIndexes()[operation] = (int) (header >>> 2);
+      block.getQueryKinds()[operation] = (byte) ((header >>> 2) & 3);
+      block.getKeyIndexes()[operation] = (int) (header >>> 4);
       block.getArguments()[operation] =
           switch (kind) {
             case TransactionBlock.APPEND -> reader.readSigned();

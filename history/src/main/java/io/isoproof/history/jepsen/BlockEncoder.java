@@ -76,11 +76,14 @@ final class BlockEncoder {
   private void addMicroOperations(Operation operation, boolean hasResults) {
     long[] words = operation.words.elements();
     int end = operation.wordEnd;
-    for (int word = operation.wordStart; word < end; word = operation.skipMicroOperation(word)) {
+    for (int index = 0, word = operation.wordStart;
+        word < end;
+        index++, word = operation.skipMicroOperation(word)) {
       if (words[word + 1] == Operation.APPEND_MARKER) {
         builder.addAppend(words[word], words[word + 2]);
       } else if (hasResults) {
-        builder.addRead(words[word], words, word + 2, (int) words[word + 1]);
+        builder.addRead(
+            words[word], words, word + 2, (int) words[word + 1], operation.getQueryKind(index));
       } else {
         builder.addReadWithoutResult(words[word]);
       }

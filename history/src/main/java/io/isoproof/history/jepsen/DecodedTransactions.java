@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
@@ -82,7 +83,8 @@ final class DecodedTransactions extends AbstractList<RecordedTransaction> {
               new LongImmutableList(
                   block.getElements(),
                   TransactionBlock.getReadOffset(argument),
-                  TransactionBlock.getReadLength(argument)));
+                  TransactionBlock.getReadLength(argument)),
+              QueryKind.fromCode(block.getQueryKinds()[operation]));
       default -> new MicroOperation.Read(key, null);
     };
   }

@@ -1,9 +1,11 @@
 package io.isoproof.history.jepsen;
 
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.SweepKind;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,9 @@ final class Operation {
   @Nullable Outcome outcome;
 
   SweepKind sweepKind = SweepKind.NONE;
+
+  /** By the index of a micro-operation, the query that answered it. */
+  Map<Integer, QueryKind> queryKinds = Map.of();
 
   /** The KEY of a value of the form {@code [KEY LIST]}. */
   @Nullable String independentKey;
@@ -88,6 +93,7 @@ final class Operation {
     function = null;
     outcome = null;
     sweepKind = SweepKind.NONE;
+    queryKinds = Map.of();
     independentKey = null;
     process = DEFAULT_PROCESS;
     time = ABSENT;
@@ -100,6 +106,12 @@ final class Operation {
     errorEnd = 0;
     invocation = null;
     open = false;
+  }
+
+  QueryKind getQueryKind(int microOperationIndex) {
+    return queryKinds.isEmpty()
+        ? QueryKind.NONE
+        : queryKinds.getOrDefault(microOperationIndex, QueryKind.NONE);
   }
 
   boolean hasTransactionFunction() {

@@ -1,7 +1,9 @@
 package io.isoproof.history.jepsen;
 
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import java.util.List;
@@ -73,8 +75,15 @@ final class OperationFormatter {
       long offsetMicros = isCompletion ? Math.max(0, timing.latencyMicros()) : 0;
       writer.writeInteger("time", (timing.wallStartMicros() - originMicros + offsetMicros) * 1000);
     }
-    writer.writeValue(
-        selector.selectMicroOperations(recorded), isCompletion && recorded.outcome() == Outcome.OK);
+    List<MicroOperation> microOperations = selector.selectMicroOperations(recorded);
+    boolean withResults = isCompletion && recorded.outcome() == Outcome.OK;
+    writer.writeValue(microOperations, withResults);
+    if (withResults) {
+      writer.writeQueryIndexes(
+          OperationParser.KEY_RANGE_FIELD, microOperations, QueryKind.KEY_RANGE);
+      writer.writeQueryIndexes(
+          OperationParser.SECONDARY_INDEX_FIELD, microOperations, QueryKind.SECONDARY_INDEX);
+    }
     if (isCompletion) {
       writeDetails(writer, recorded);
     }

@@ -4,8 +4,11 @@ import static io.isoproof.history.jepsen.Scanner.packName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.SweepKind;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Parses operation maps into a chunk. The thread that owns the chunk owns the parser. */
@@ -18,6 +21,11 @@ final class OperationParser {
 
   /** The function of a marker whose value is a control record. Any third one marks a gap. */
   static final String RECORD_FUNCTION = "record";
+
+  /** The fields that list the indexes of the micro-operations that queries answered. */
+  static final String KEY_RANGE_FIELD = "by-range";
+
+  static final String SECONDARY_INDEX_FIELD = "by-index";
 
   private static final long INVOKE = packName("invoke");
   private static final long OK = packName("ok");
@@ -41,7 +49,9 @@ final class OperationParser {
     INDEX("index"),
     ERROR("error"),
     NODE("node"),
-    PHASE("isoproof");
+    PHASE("isoproof"),
+    KEY_RANGE(KEY_RANGE_FIELD),
+    SECONDARY_INDEX(SECONDARY_INDEX_FIELD);
 
     private static final Field[] ALL = values();
 
@@ -151,6 +161,41 @@ final class OperationParser {
         operation.nodeEnd = scanner.position;
       }
       case PHASE -> operation.sweepKind = parseSweepKind(scanner.readName());
+      case KEY_RANGE -> parseQueryIndexes(operation, QueryKind.KEY_RANGE);
+      case SECONDARY_INDEX -> parseQueryIndexes(operation, QueryKind.SECONDARY_INDEX);
+    }
+  }
+
+  private void parseQueryIndexes(Operation operation, QueryKind kind) {
+    int closer = scanner.enterSequence();
+    if (closer == Scanner.NO_SEQUENCE) {
+      throw scanner.createMismatch("a list of micro-operation indexes");
+    }
+    Map<Integer, QueryKind> kinds = new HashMap<>(operation.queryKinds);
+    for (boolean first = true; scanner.hasNextElement(closer, first); first = false) {
+      if (!scanner.tryReadInteger()) {
+        throw scanner.createMismatch("the index of a micro-operation");
+      }
+      kinds.put(Math.clamp(scanner.integer, -1, Integer.MAX_VALUE), kind);
+    }
+    operation.queryKinds = kinds;
+  }
+
+  private static void validateQueryIndexes(Operation operation) {
+    int readCount = 0;
+    for (int index = 0, word = operation.wordStart;
+        index < operation.microOperationCount;
+        index++, word = operation.skipMicroOperation(word)) {
+      if (operation.words.getLong(word + 1) != Operation.APPEND_MARKER
+          && operation.queryKinds.containsKey(index)) {
+        readCount++;
+      }
+    }
+    if (readCount < operation.queryKinds.size()) {
+      throw new SyntaxException(
+          operation.line,
+          "the fields '%s' and '%s' may list only the zero-based indexes of reads in 'value'"
+              .formatted(KEY_RANGE_FIELD, SECONDARY_INDEX_FIELD));
     }
   }
 
@@ -240,6 +285,9 @@ final class OperationParser {
         operation.outcome == Outcome.FAIL || operation.outcome == Outcome.INDETERMINATE;
     if (seenFields.contains(Field.VALUE)) {
       valueParser.validateLastValue(operation, mayHaveAnyValue);
+    }
+    if (operation.outcome == Outcome.OK && !operation.queryKinds.isEmpty()) {
+      validateQueryIndexes(operation);
     }
     if (operation.isSkippable() && hasUnknownField && !mayHaveAnyValue) {
       throw new SyntaxException(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
+import io.isoproof.history.QueryKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
@@ -65,6 +66,23 @@ final class OperationWriter {
       appendMicroOperation(microOperations.get(index), withResults);
     }
     text.append(']');
+  }
+
+  /** Writes the indexes of the reads of {@code kind}, if there are any. */
+  void writeQueryIndexes(String field, List<MicroOperation> microOperations, QueryKind kind) {
+    int readCount = 0;
+    for (int index = 0; index < microOperations.size(); index++) {
+      if (microOperations.get(index) instanceof MicroOperation.Read read
+          && read.queryKind() == kind) {
+        if (readCount == 0) {
+          appendFieldName(field);
+          text.append('[');
+        }
+        appendSeparator(readCount++);
+        text.append(index);
+      }
+    }
+    text.append(readCount > 0 ? "]" : "");
   }
 
   void endOperation() {

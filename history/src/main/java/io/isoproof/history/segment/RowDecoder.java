@@ -225,7 +225,8 @@ public final class RowDecoder {
   private void readOperations(ColumnReader columns, TransactionBlock target, int payloadBytes) {
     int operationCount = target.getOperationCount();
     reads =
-        columns.readIntColumn(operationCount, reads, "micro-operation kind", RowFormat.KIND_MASK);
+        columns.readIntColumn(
+            operationCount, reads, "micro-operation kind", RowFormat.MAX_STORED_KIND);
     int valueCount = columns.readCount("append count");
     values = columns.readColumn(valueCount, LongArrays.grow(values, operationCount, 0));
     int lengthCount = columns.readCount("read count");
@@ -250,16 +251,19 @@ public final class RowDecoder {
     int operationCount = target.getOperationCount();
     long[] arguments = target.getArguments();
     byte[] kinds = target.getKinds();
+    byte[] queryKinds = target.getQueryKinds();
     int valueIndex = 0;
     int readCount = 0;
     for (int operation = 0; operation < operationCount; operation++) {
-      int kind = reads[operation];
+      int kind = reads[operation] & RowFormat.KIND_MASK;
+      int readMask = -(kind & TransactionBlock.READ);
+      queryKinds[operation] = (byte) ((reads[operation] >> RowFormat.QUERY_KIND_SHIFT) & readMask);
       int appendMask = (kind - 1) >> 31;
       kinds[operation] = (byte) (kind & ~(kind << 1));
       arguments[operation] = values[valueIndex] & appendMask;
       valueIndex -= appendMask;
       reads[readCount] = operation << 1 | kind >> 1;
-      readCount += kind & TransactionBlock.READ;
+      readCount -= readMask;
     }
     checkBound("append count", valueIndex, valueCount);
     return readCount;

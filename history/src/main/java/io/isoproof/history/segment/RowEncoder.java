@@ -4,6 +4,7 @@ import io.isoproof.history.PrefixPool;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.CompletionColumns;
 import io.isoproof.history.batch.RequestColumns;
+import io.isoproof.history.batch.ResultCodes;
 import io.isoproof.history.codec.ColumnWriter;
 import io.isoproof.history.codec.Deltas;
 import io.isoproof.history.codec.ZigZag;
@@ -136,11 +137,16 @@ final class RowEncoder {
     int offset = 0;
     for (int read = 0; read < readCount; read++) {
       int operation = batchReads[read];
-      int length = (int) completions.resultCodes.getLong(read) - 1;
+      long code = completions.resultCodes.getLong(read);
+      int length = ResultCodes.getLength(code);
       if (length < 0) {
         kinds.set(operation, TransactionBlock.READ_WITHOUT_RESULT);
       } else {
         int keyIndex = (int) keyIndexes.getLong(operation);
+        kinds.set(
+            operation,
+            TransactionBlock.READ
+                | (long) ResultCodes.getQueryKindCode(code) << RowFormat.QUERY_KIND_SHIFT);
         readOperations.add(operation);
         readLists.add(pool.addRead(keyIndex, completions.elements.elements(), offset, length));
         lengths.add(length);
@@ -158,7 +164,7 @@ final class RowEncoder {
       int operation = readOperations.getInt(read);
       int offset = pool.getOffset(readLists.getInt(read));
       if (offsetsByKey.set((int) keyIndexes.getLong(operation), offset) != offset) {
-        kinds.set(operation, RowFormat.READ_AT_NEW_OFFSET);
+        kinds.set(operation, kinds.getLong(operation) | RowFormat.READ_AT_NEW_OFFSET);
         newOffsets.add(offset);
       }
     }

@@ -1,5 +1,7 @@
 package io.isoproof.history.segment;
 
+import io.isoproof.history.QueryKind;
+
 /** Constants of the rows section. */
 final class RowFormat {
   /** A row header is the outcome, the sweep flag and then the micro-operation count. */
@@ -15,6 +17,11 @@ final class RowFormat {
   static final int READ_AT_NEW_OFFSET = 3;
 
   static final int KIND_MASK = 3;
+
+  /** From this bit on, the stored kind of a read with a result has its {@link QueryKind}. */
+  static final int QUERY_KIND_SHIFT = 2;
+
+  static final int MAX_STORED_KIND = QueryKind.MAX_CODE << QUERY_KIND_SHIFT | KIND_MASK;
 
   private RowFormat() {}
 }

@@ -14,6 +14,7 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JepsenExporterTest {
   private static final int LARGE_TRANSACTION_COUNT = 30_000;
@@ -65,6 +67,35 @@ class JepsenExporterTest {
         assertSameOrder(originals, exported);
       }
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(JepsenFormat.class)
+  void preservesHowEachKeyWasRead(JepsenFormat format) throws IOException {
+    String original =
+        """
+        {:type :invoke}
+        {:type :ok, :by-index [3], :value [[:r 1 []] [:r 2 [5]] [:r 3 []] [:r 4 []]], :by-range [0 1]}
+        """;
+
+    try (JepsenHistory history = readText(convertText(original, ExportFilter.ALL, format))) {
+      assertThat(history.getTransaction(0).microOperations())
+          .containsExactly(
+              new MicroOperation.Read(1, List.of(), QueryKind.KEY_RANGE),
+              new MicroOperation.Read(2, List.of(5L), QueryKind.KEY_RANGE),
+              new MicroOperation.Read(3, List.of()),
+              new MicroOperation.Read(4, List.of(), QueryKind.SECONDARY_INDEX));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[1]", "[2]", "[-1]", "[:x]", "0"})
+  void refusesAQueryIndexThatNamesNoRead(String indexes) {
+    assertThatThrownBy(
+            () ->
+                readText(
+                    "{:type :ok, :value [[:r 1 []] [:append 1 1]], :by-range " + indexes + "}"))
+        .hasMessageContaining("index");
   }
 
   @Test

@@ -23,7 +23,7 @@ class JepsenImporterTest {
             .mapToObj(
                 """
                 {:type :invoke, :process 1, :value [[:append :x %1$d] [:r 7 nil]]}
-                {:type :ok, :process 1, :node "n%1$d", :value [[:append :x %1$d] [:r 7 [%1$d]]]}
+                {:type :ok, :process 1, :node "n%1$d", :value [[:append :x %1$d] [:r 7 [%1$d]]], :by-index [1]}
                 """
                     ::formatted)
             .collect(joining());

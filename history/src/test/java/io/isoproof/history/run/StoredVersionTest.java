@@ -77,7 +77,7 @@ class StoredVersionTest {
             transaction.node(),
             transaction.error(),
             transaction.databaseTransactionId(),
-            transaction.microOperations())
+            transaction.microOperations().toString().replace(", queryKind=NONE", ""))
         .map(Objects::toString)
         .collect(Collectors.joining(" "));
   }

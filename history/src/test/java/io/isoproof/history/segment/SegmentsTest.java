@@ -8,6 +8,7 @@ import com.sun.management.ThreadMXBean;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
@@ -89,6 +90,7 @@ class SegmentsTest {
     IntStream.of(4, 5, 6).forEach(request::addRead);
     request.setResult(1, new long[] {Long.MIN_VALUE, 2}, 0, 2);
     request.setResult(3, new long[0], 0, 0);
+    request.setQueryKind(3, QueryKind.SECONDARY_INDEX);
     List<Completion> completions =
         List.of(
             new Completion(9, Outcome.FAIL, -1, new Timing(0, 5, 4, 3, 2), "n1", "é", null),

@@ -3,6 +3,7 @@ package io.isoproof.history.simulation;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
@@ -345,6 +346,7 @@ public final class SimulatedRun {
       } else {
         int offset = random.nextInt(10) == 0 ? Math.min(1, list.size()) : 0;
         request.setResult(index, list.elements(), offset, list.size() - offset);
+        request.setQueryKind(index, QueryKind.fromCode((index + list.size()) % 3));
       }
     }
   }

@@ -54,6 +54,7 @@ final class EdgeExplainer {
 
   private Sentence explainReason(Edge edge) {
     return switch (edge) {
+      case Edge.Predicate _ -> explainReason(edge.toItemEdge());
       case Edge.WriteWrite(
               long from,
               long to,
@@ -104,9 +105,10 @@ final class EdgeExplainer {
 
   private static String getKindName(Edge edge) {
     return switch (edge) {
-      case Edge.WriteWrite _, Edge.SnapshotWriteWrite _ -> "ww";
+      case Edge.WriteWrite _, Edge.SnapshotWriteWrite _, Edge.PredicateSnapshotWriteWrite _ -> "ww";
       case Edge.WriteRead _ -> "wr";
       case Edge.ReadWrite _ -> "rw";
+      case Edge.PredicateReadWrite _ -> "rwp";
       case Edge.ProcessOrder _ -> "process";
       case Edge.RealtimeOrder _ -> "realtime";
     };

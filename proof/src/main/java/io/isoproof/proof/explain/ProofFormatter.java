@@ -3,6 +3,7 @@ package io.isoproof.proof.explain;
 import static io.isoproof.proof.explain.Sentence.fromTemplate;
 import static java.util.Objects.requireNonNull;
 
+import io.isoproof.history.QueryKind;
 import io.isoproof.proof.Operation;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ProofTransaction;
@@ -73,11 +74,16 @@ final class ProofFormatter {
   Sentence citeRead(ReadReference read, String... witnesses) {
     addCitation(getKey(read), List.of(witnesses));
     citedReads.add(read);
-    return fromTemplate(
-        "{} read key {} as {}",
-        formatLabel(read.transaction()),
-        formatKey(getKey(read)),
-        formatList(getElements(read), List.of(witnesses)));
+    Span reader = formatLabel(read.transaction());
+    Span key = formatKey(getKey(read));
+    Sentence list = formatList(getElements(read), List.of(witnesses));
+    QueryKind query = getRead(read).query();
+    if (query == null) {
+      return fromTemplate("{} read key {} as {}", reader, key, list);
+    }
+    return getRead(read).hasMissingRow()
+        ? fromTemplate("{} got no row for key {} from a {} query", reader, key, query.getKeyword())
+        : fromTemplate("{} read key {} as {} in a {} query", reader, key, list, query.getKeyword());
   }
 
   /**
@@ -118,10 +124,19 @@ final class ProofFormatter {
     return switch (operation) {
       case Operation.Append(String key, String element) ->
           fromTemplate("append({}, {})", formatKey(key), formatElement(element, witnesses));
-      case Operation.Read(String key, List<String> elements) ->
-          elements == null
-              ? fromTemplate("read({})", formatKey(key))
-              : fromTemplate("read({}) = {}", formatKey(key), formatList(elements, witnesses));
+      case Operation.Read(String key, List<String> elements, QueryKind query) -> {
+        if (elements == null) {
+          yield fromTemplate("read({})", formatKey(key));
+        }
+        Sentence list = formatList(elements, witnesses);
+        yield query == null
+            ? fromTemplate("read({}) = {}", formatKey(key), list)
+            : fromTemplate(
+                "read({} by {}) = {}",
+                formatKey(key),
+                query.getKeyword(),
+                elements.isEmpty() ? "no row" : list);
+      }
     };
   }
 

@@ -31,12 +31,13 @@ final class CycleRules {
           nextRank);
       requireThat(ranks.add(edge.from()), "transaction %s occurs twice in the cycle", edge.from());
       evidence.requireCommitted(edge.from());
-      verifyEdge(edge);
+      verifyEdge(edge, /* isPredicate= */ false);
     }
   }
 
-  private void verifyEdge(Edge edge) {
+  private void verifyEdge(Edge edge, boolean isPredicate) {
     switch (edge) {
+      case Edge.Predicate _ -> verifyEdge(edge.toItemEdge(), /* isPredicate= */ true);
       case Edge.WriteWrite(
               long from,
               long to,
@@ -56,7 +57,7 @@ final class CycleRules {
               String toElement,
               int operation) -> {
         evidence.requireAppend(from, key, fromElement);
-        verifyEdge(new Edge.ReadWrite(from, to, key, toElement, operation));
+        verifyEdge(new Edge.ReadWrite(from, to, key, toElement, operation), isPredicate);
       }
       case Edge.WriteRead(long from, long to, String key, String element, int operation) -> {
         evidence.requireAppend(from, key, element);
@@ -64,7 +65,11 @@ final class CycleRules {
       }
       case Edge.ReadWrite(long from, long to, String key, String element, int operation) -> {
         evidence.requireAppend(to, key, element);
-        evidence.resolveRead(from, operation).requireKey(key).requireAbsent(element);
+        evidence
+            .resolveRead(from, operation)
+            .requireKey(key)
+            .requireMissingRow(isPredicate)
+            .requireAbsent(element);
       }
       case Edge.ProcessOrder(long from, long to) ->
           requireThat(

@@ -139,6 +139,7 @@ final class DirectAnomalyRules {
   void verifyLostWrite(Claim.LostWrite claim) {
     ResolvedRead read = evidence.resolveRead(claim.read());
     requireThat(read.reader().sweep(), "%s is not part of the final sweep", read);
+    read.requireMissingRow(false);
     evidence.requireAppend(claim.writer(), read.key(), claim.element());
     read.requireAbsent(claim.element());
     evidence.requireRealtimeOrder(evidence.requireCommitted(claim.writer()), read.reader().rank());
@@ -153,6 +154,7 @@ final class DirectAnomalyRules {
         read.reader().rank());
     requireThat(read.elements().equals(otherRead.elements()), "%s and %s differ", read, otherRead);
     for (ResolvedRead each : List.of(read, otherRead)) {
+      each.requireMissingRow(false);
       requireThat(
           each.listEarlierAppends().isEmpty() && !each.listLaterAppends().isEmpty(),
           "%s is not followed by its transaction's first append to key %s",

@@ -74,7 +74,7 @@ final class Evidence {
     if (index >= 0
         && index < reader.operations().size()
         && reader.operations().get(index)
-            instanceof Operation.Read(String key, List<String> elements)
+            instanceof Operation.Read(String key, List<String> elements, _)
         && elements != null) {
       return new ResolvedRead(reader, index, key, elements);
     }

@@ -174,7 +174,7 @@ public final class HistoryVerifier {
         (transaction, operation) ->
             transaction.sweep()
                 && transaction.outcome() == Outcome.OK
-                && operation instanceof MicroOperation.Read(_, List<Long> values)
+                && operation instanceof MicroOperation.Read(_, List<Long> values, _)
                 && values != null
                 && values.stream().map(history::formatElement).anyMatch(element::equals));
   }

@@ -37,6 +37,7 @@ final class InducedGraph {
 
   private final Set<EdgeSet> addedEdges = new HashSet<>();
   private final CycleClass cycleClass;
+  private final boolean hasPredicateEdges;
   private final List<ProofTransaction> vertices;
   private final List<List<Source>> sourcesByVertex;
 
@@ -59,6 +60,7 @@ final class InducedGraph {
   InducedGraph(Proof proof, Claim.Cycle cycle, Evidence evidence) {
     List<Edge> edges = cycle.edges();
     cycleClass = cycle.classifyAnomaly().getCycleClass();
+    hasPredicateEdges = cycle.classifyAnomaly().hasPredicateEdges();
     vertices = edges.stream().map(edge -> evidence.getTransaction(edge.from())).toList();
     sourcesByVertex = Stream.<List<Source>>generate(ArrayList::new).limit(edges.size()).toList();
     addKeyEdges(listKeyUses(cycle, evidence), evidence);
@@ -108,13 +110,13 @@ final class InducedGraph {
     }
   }
 
-  private static void addObservation(KeyUse use, Evidence evidence, KeyObservations observations) {
+  private void addObservation(KeyUse use, Evidence evidence, KeyObservations observations) {
     switch (use.getOperation()) {
       case Operation.Append append -> observations.addAppend(use.vertex(), append.element());
       case Operation.Read read -> {
         if (use.transaction().outcome() == Outcome.OK && read.elements() != null) {
           ResolvedRead resolved = evidence.resolveRead(use.transaction().rank(), use.index());
-          if (use.vertex() == WITNESS) {
+          if (use.vertex() == WITNESS || (read.hasMissingRow() && !hasPredicateEdges)) {
             observations.addWitness(resolved);
           } else {
             observations.addRead(use.vertex(), resolved);

@@ -2,6 +2,7 @@ package io.isoproof.proof.verify;
 
 import static io.isoproof.proof.verify.Requirements.requireThat;
 
+import io.isoproof.proof.Operation;
 import io.isoproof.proof.ProofTransaction;
 import java.util.List;
 
@@ -9,6 +10,16 @@ import java.util.List;
 record ResolvedRead(ProofTransaction reader, int index, String key, List<String> elements) {
   ResolvedRead requireKey(String expectedKey) {
     requireThat(key.equals(expectedKey), "%s is of key %s, not %s", this, key, expectedKey);
+    return this;
+  }
+
+  boolean hasMissingRow() {
+    return ((Operation.Read) reader.operations().get(index)).hasMissingRow();
+  }
+
+  ResolvedRead requireMissingRow(boolean isExpected) {
+    requireThat(
+        hasMissingRow() == isExpected, "%s is %s missing row", this, isExpected ? "no" : "a");
     return this;
   }
 

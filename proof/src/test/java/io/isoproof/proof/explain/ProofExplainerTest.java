@@ -39,6 +39,21 @@ class ProofExplainerTest {
   }
 
   @Test
+  void namesTheQueryThatReadAKey() {
+    Proof proof =
+        createCycleProof(
+            "a71 a82; q71 q8",
+            new Edge.WriteRead(0, 1, "7", "1", 0),
+            new Edge.PredicateReadWrite(1, 0, "8", "2", 1));
+
+    assertThat(ProofExplainer.explainProof(proof).toPlainText().lines())
+        .contains(
+            "  T2 (ID 0:1, process 11, ok): read(7 by key-range) = [1]; read(8 by key-range) = no row",
+            "  - T1 precedes T2: T1 appended 1 to key 7, and T2 read key 7 as [1] in a key-range query.",
+            "  - T2 precedes T1: T2 got no row for key 8 from a key-range query, so it did not see that T1 appended 2 to key 8.");
+  }
+
+  @Test
   void abbreviatesALongCycleAndAWideTransaction() {
     Explanation explanation = ProofExplainer.explainProof(Example.createLongCycle(1500));
 

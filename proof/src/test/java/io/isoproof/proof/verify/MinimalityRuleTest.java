@@ -32,8 +32,8 @@ class MinimalityRuleTest {
     Random random = new Random(1);
     Set<AnomalyType> acceptedTypes = EnumSet.noneOf(AnomalyType.class);
     Set<AnomalyType> rejectedTypes = EnumSet.noneOf(AnomalyType.class);
-    for (int iteration = 0; iteration < 10_000; iteration++) {
-      String history = generateHistory(random);
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      String history = generateHistory(random).replace(" r", iteration < 10_000 ? " r" : " q");
       List<Edge> edges = listEdges(history);
       List<Claim.Cycle> cycles =
           edges.stream().flatMap(edge -> extendPath(List.of(edge), edges)).toList();
@@ -52,7 +52,7 @@ class MinimalityRuleTest {
         }
       }
     }
-    assertThat(acceptedTypes).hasSize(15).isEqualTo(rejectedTypes);
+    assertThat(acceptedTypes).hasSize(24).isEqualTo(rejectedTypes);
   }
 
   /** Generates reads that are prefixes of one order, in which element N is transaction N's. */
@@ -129,13 +129,20 @@ class MinimalityRuleTest {
       boolean isMissed =
           reference.transaction() == from.rank() && !read.elements().contains(element);
       if (isMissed) {
-        edges.add(new Edge.ReadWrite(from.rank(), to.rank(), key, element, reference.operation()));
+        edges.add(
+            read.hasMissingRow()
+                ? new Edge.PredicateReadWrite(
+                    from.rank(), to.rank(), key, element, reference.operation())
+                : new Edge.ReadWrite(from.rank(), to.rank(), key, element, reference.operation()));
       }
       for (String fromElement : from.listAppends(key)) {
         if (isMissed) {
           edges.add(
-              new Edge.SnapshotWriteWrite(
-                  from.rank(), to.rank(), key, fromElement, element, reference.operation()));
+              read.hasMissingRow()
+                  ? new Edge.PredicateSnapshotWriteWrite(
+                      from.rank(), to.rank(), key, fromElement, element, reference.operation())
+                  : new Edge.SnapshotWriteWrite(
+                      from.rank(), to.rank(), key, fromElement, element, reference.operation()));
         }
         if (read.elements().stream()
             .takeWhile(each -> !each.equals(element))
@@ -168,6 +175,8 @@ class MinimalityRuleTest {
             .allMatch(
                 edge ->
                     hasTransaction(cycle.edges(), edge.from()) && hasWitness(cycle.edges(), edge))
+        && (cycle.classifyAnomaly().hasPredicateEdges()
+            || !candidate.classifyAnomaly().hasPredicateEdges())
         && cycle
             .classifyAnomaly()
             .getCycleClass()

@@ -32,7 +32,7 @@ public final class CycleDiagram {
     return switch (kind) {
       case "ww" -> "wrote before";
       case "wr" -> "was read by";
-      case "rw" -> "did not see";
+      case "rw", "rwp" -> "did not see";
       case "process" -> "ran before";
       default -> "ended before";
     };

@@ -55,7 +55,10 @@ class StandaloneVerifierTest {
           "digest");
   private static final List<Set<String>> INTERCHANGEABLE_WORDS =
       List.of(
-          Set.of("ok", "fail", "indeterminate"), Set.of("wr", "rw"), Set.of("process", "realtime"));
+          Set.of("ok", "fail", "indeterminate"),
+          Set.of("wr", "rw", "rwp"),
+          Set.of("snapshot-ww", "snapshot-wwp"),
+          Set.of("process", "realtime"));
 
   /**
    * Of a longer array, such as the reads of the final sweep, only the first, the last and those
@@ -137,6 +140,26 @@ class StandaloneVerifierTest {
     assertThat(directory.resolve("output/proofs/incompatible-order-1.json"))
         .content()
         .contains(expectedKind);
+  }
+
+  @Test
+  void agreesOnMissingRows() throws Exception {
+    Files.writeString(
+        directory.resolve("history.edn"),
+        """
+        {:type :invoke, :process 0, :value [[:r :x nil] [:append :x 1]]}
+        {:type :invoke, :process 1, :value [[:r :x nil] [:append :x 2]]}
+        {:type :invoke, :process 2, :value [[:r :y nil] [:append :z 1]]}
+        {:type :invoke, :process 3, :value [[:r :z nil] [:append :y 1]]}
+        {:type :ok, :process 0, :value [[:r :x []] [:append :x 1]], :by-index [0]}
+        {:type :ok, :process 1, :value [[:r :x []] [:append :x 2]], :by-range [0]}
+        {:type :ok, :process 2, :value [[:r :y []] [:append :z 1]], :by-range [0]}
+        {:type :ok, :process 3, :value [[:r :z []] [:append :y 1]]}
+        """);
+    IsoproofProcess.runCommand(
+        directory, "check", "history.edn", "-c=serializable", "--directory=output");
+
+    assertThat(verifyProofs()).containsExactly("G-single", "G2");
   }
 
   @Test

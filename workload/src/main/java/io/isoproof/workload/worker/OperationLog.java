@@ -1,8 +1,10 @@
 package io.isoproof.workload.worker;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Query;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.QueryKind;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.batch.BatchEncoder;
 import io.isoproof.history.batch.ClockSampler;
@@ -357,9 +359,21 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
           long[] result = read.getResult();
           if (withResults && result != null) {
             request.setResult(index, result, 0, result.length);
+            request.setQueryKind(index, findQueryKind(read.getQuery()));
           }
         }
       }
     }
+  }
+
+  /** A client that did not finish the query has read its keys in another way. */
+  private static QueryKind findQueryKind(@Nullable Query query) {
+    if (query == null || !query.isFinished()) {
+      return QueryKind.NONE;
+    }
+    return switch (query.getPattern()) {
+      case KEY_RANGE -> QueryKind.KEY_RANGE;
+      case SECONDARY_INDEX -> QueryKind.SECONDARY_INDEX;
+    };
   }
 }

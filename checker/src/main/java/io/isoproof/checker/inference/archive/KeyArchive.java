@@ -220,10 +220,9 @@ public final class KeyArchive {
       return false;
     }
     long range = block.getReadRange(operation);
-    return summary.matchesList(
-        block.elements,
-        TransactionBlock.getReadOffset(range),
-        TransactionBlock.getReadLength(range));
+    int length = TransactionBlock.getReadLength(range);
+    return !OperationHeader.hasMissingRow(block.getHeader(operation), length)
+        && summary.matchesList(block.elements, TransactionBlock.getReadOffset(range), length);
   }
 
   /** Records a read of the loaded summary's list, and returns the key's new handle. */

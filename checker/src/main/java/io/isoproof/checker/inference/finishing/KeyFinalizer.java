@@ -188,7 +188,11 @@ public final class KeyFinalizer {
   private static void visitExpectedOrder(KeyState state, EdgeSink sink) {
     long firstWriter = Append.getRank(state.getAppendAt(state.length));
     for (int index = 0; index < state.tailReaders.size(); index++) {
-      sink.acceptEdge(state.tailReaders.getLong(index), firstWriter, EdgeKind.READ_WRITE);
+      long reader = state.tailReaders.getLong(index);
+      sink.acceptEdge(
+          KeyState.getTailRank(reader),
+          firstWriter,
+          EdgeKind.selectAntiDependency(KeyState.hasMissingRow(reader)));
     }
     long previous = state.lastWriter;
     for (int index = state.length, end = computeExpectedLength(state); index < end; index++) {

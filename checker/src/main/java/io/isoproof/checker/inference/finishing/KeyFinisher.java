@@ -15,6 +15,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * writes, and the edges of appends that no read returned. One thread owns an instance.
  */
 public final class KeyFinisher {
+  /** One for the rw edges of a key, and one for its predicate edges. */
+  public static final int AUXILIARY_VERTICES_PER_KEY = 2;
+
   private final InferenceContext context;
   private final DirectCounter counter;
   private final DependencyResolver resolver;
@@ -78,7 +81,8 @@ public final class KeyFinisher {
   }
 
   /**
-   * Adds the rw edges from a finished key's readers to its unread appends, through {@code vertex}.
+   * Adds the rw edges from a finished key's readers to its unread appends, through the {@link
+   * #AUXILIARY_VERTICES_PER_KEY} vertices from {@code vertex} on.
    */
   public void linkAuxiliaryVertex(KeyState state, long vertex) {
     linker.selectAppends(state, this::hasCommitted);

@@ -14,13 +14,67 @@ import java.util.function.LongPredicate;
 final class UnreadAppendLinker {
   private final int maxDirectFanOut;
   private final SparseRankSet writers = new SparseRankSet();
-
-  // The readers of the last version, apart from and among the writers.
-  private final SparseRankSet readers = new SparseRankSet();
-  private final SparseRankSet appendingReaders = new SparseRankSet();
-
-  private long firstAppendingReader;
+  private final Readers itemReaders =
+      new Readers(EdgeKind.READ_WRITE, EdgeKind.SNAPSHOT_WRITE_WRITE);
+  private final Readers predicateReaders =
+      new Readers(EdgeKind.PREDICATE_READ_WRITE, EdgeKind.PREDICATE_SNAPSHOT_WRITE_WRITE);
   private long lastWriter;
+
+  /** The readers of the last version whose edges have one pair of kinds. */
+  private final class Readers {
+    private final int kind;
+    private final int appendingKind;
+
+    // Apart from and among the writers.
+    private final SparseRankSet otherReaders = new SparseRankSet();
+    private final SparseRankSet appendingReaders = new SparseRankSet();
+
+    private long firstAppendingReader;
+
+    Readers(int kind, int appendingKind) {
+      this.kind = kind;
+      this.appendingKind = appendingKind;
+    }
+
+    void clear() {
+      otherReaders.clear();
+      appendingReaders.clear();
+      firstAppendingReader = Long.MAX_VALUE;
+    }
+
+    void addReader(long reader) {
+      if (writers.contains(reader)) {
+        appendingReaders.add(reader);
+        firstAppendingReader = Math.min(firstAppendingReader, reader);
+      } else {
+        otherReaders.add(reader);
+      }
+    }
+
+    boolean needsAuxiliaryVertex() {
+      return Math.min(otherReaders.size(), writers.size()) > maxDirectFanOut;
+    }
+
+    void visitEdges(EdgeSink sink) {
+      if (appendingReaders.size() > 0) {
+        // A path through an auxiliary vertex would lead from these readers back to themselves. Each
+        // precedes all other writers, so edges through the first one give the same reachability.
+        visitEdgesToWriters(firstAppendingReader, appendingKind, sink);
+        appendingReaders.forEach(
+            reader -> sink.acceptEdge(reader, firstAppendingReader, appendingKind));
+      }
+      if (otherReaders.size() > 0 && !needsAuxiliaryVertex()) {
+        otherReaders.forEach(reader -> visitEdgesToWriters(reader, kind, sink));
+      }
+    }
+
+    void visitAuxiliaryEdges(long vertex, EdgeSink sink) {
+      if (needsAuxiliaryVertex()) {
+        otherReaders.forEach(reader -> sink.acceptEdge(reader, vertex, EdgeKind.READ_AUXILIARY));
+        visitEdgesToWriters(vertex, kind, sink);
+      }
+    }
+  }
 
   UnreadAppendLinker(int maxDirectFanOut) {
     this.maxDirectFanOut = maxDirectFanOut;
@@ -32,9 +86,8 @@ final class UnreadAppendLinker {
    */
   int selectAppends(KeyState state, LongPredicate isCommitted) {
     writers.clear();
-    readers.clear();
-    appendingReaders.clear();
-    firstAppendingReader = Long.MAX_VALUE;
+    itemReaders.clear();
+    predicateReaders.clear();
     lastWriter = state.lastWriter;
     int appendCount = 0;
     for (int element = state.length; element < state.elements.size(); element++) {
@@ -45,43 +98,32 @@ final class UnreadAppendLinker {
     }
     for (int index = 0; appendCount > 0 && index < state.tailReaders.size(); index++) {
       long reader = state.tailReaders.getLong(index);
-      if (writers.contains(reader)) {
-        appendingReaders.add(reader);
-        firstAppendingReader = Math.min(firstAppendingReader, reader);
-      } else {
-        readers.add(reader);
-      }
+      (KeyState.hasMissingRow(reader) ? predicateReaders : itemReaders)
+          .addReader(KeyState.getTailRank(reader));
     }
     return appendCount;
   }
 
   /** Returns whether {@link #visitEdges} omits the edges of {@link #visitAuxiliaryEdges}. */
   boolean needsAuxiliaryVertex() {
-    return Math.min(readers.size(), writers.size()) > maxDirectFanOut;
+    return itemReaders.needsAuxiliaryVertex() || predicateReaders.needsAuxiliaryVertex();
   }
 
   void visitEdges(EdgeSink sink) {
     if (lastWriter != KeyState.NONE) {
       visitEdgesToWriters(lastWriter, EdgeKind.WRITE_WRITE, sink);
     }
-    if (appendingReaders.size() > 0) {
-      // A path through an auxiliary vertex would lead from these readers back to themselves. Each
-      // precedes all other writers, so edges through the first one give the same reachability.
-      visitEdgesToWriters(firstAppendingReader, EdgeKind.SNAPSHOT_WRITE_WRITE, sink);
-      appendingReaders.forEach(
-          reader -> sink.acceptEdge(reader, firstAppendingReader, EdgeKind.SNAPSHOT_WRITE_WRITE));
-    }
-    if (!needsAuxiliaryVertex()) {
-      readers.forEach(reader -> visitEdgesToWriters(reader, EdgeKind.READ_WRITE, sink));
-    }
+    itemReaders.visitEdges(sink);
+    predicateReaders.visitEdges(sink);
   }
 
   /**
-   * Visits the edges through {@code vertex}, which stand for one from each reader to each writer.
+   * Visits the edges through {@code firstVertex} and the vertex after it, which stand for one from
+   * each reader to each writer.
    */
-  void visitAuxiliaryEdges(long vertex, EdgeSink sink) {
-    readers.forEach(reader -> sink.acceptEdge(reader, vertex, EdgeKind.READ_AUXILIARY));
-    visitEdgesToWriters(vertex, EdgeKind.READ_WRITE, sink);
+  void visitAuxiliaryEdges(long firstVertex, EdgeSink sink) {
+    itemReaders.visitAuxiliaryEdges(firstVertex, sink);
+    predicateReaders.visitAuxiliaryEdges(firstVertex + 1, sink);
   }
 
   private void visitEdgesToWriters(long source, int kind, EdgeSink sink) {

@@ -110,6 +110,7 @@ public final class BlockGrouper {
   /** An operation that is ignored does not advance its key's cursor. */
   private void scatterOperations(TransactionBlock block, GroupedBlock target) {
     byte[] kinds = block.getKinds();
+    byte[] queryKinds = block.getQueryKinds();
     int[] keyIndexes = block.getKeyIndexes();
     long[] arguments = block.getArguments();
     long[] operations = target.operations;
@@ -121,7 +122,11 @@ public final class BlockGrouper {
       int code = target.encodeArgument(kind, arguments[operation]);
       int keyIndex = keyIndexes[operation];
       operations[cursors[keyIndex]] =
-          GroupedOperation.pack(rowHeader | (readMask & OperationHeader.READ), code);
+          GroupedOperation.pack(
+              rowHeader
+                  | (readMask & OperationHeader.READ)
+                  | OperationHeader.encodeQueryKind(queryKinds[operation]),
+              code);
       // The product is 0 for an append, 1 for a read of an ok transaction, and larger otherwise.
       cursors[keyIndex] += (kind * (OperationHeader.getOutcome(rowHeader) + 1) - 2) >>> 31;
       longestReads[keyIndex] = Math.max(longestReads[keyIndex], code & readMask);

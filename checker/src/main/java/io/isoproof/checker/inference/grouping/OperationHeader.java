@@ -1,10 +1,13 @@
 package io.isoproof.checker.inference.grouping;
 
+import io.isoproof.history.QueryKind;
+
 /** Packs what a grouped micro-operation needs from its transaction into an int. */
 public final class OperationHeader {
   static final int READ = 4;
   static final int SWEEP = 8;
-  static final int ROW_SHIFT = 4;
+  static final int QUERY = 16;
+  static final int ROW_SHIFT = 5;
 
   private static final int OUTCOME_MASK = 3;
 
@@ -21,6 +24,16 @@ public final class OperationHeader {
 
   public static boolean isRead(int header) {
     return (header & READ) != 0;
+  }
+
+  /** Returns whether the operation, a read of {@code length} elements, is a missing row. */
+  public static boolean hasMissingRow(int header, int length) {
+    return (header & QUERY) != 0 && length == 0;
+  }
+
+  /** Returns {@link #QUERY} unless the code is that of {@link QueryKind#NONE}. */
+  static int encodeQueryKind(int code) {
+    return (-code >> 31) & QUERY;
   }
 
   public static boolean isSweep(int header) {

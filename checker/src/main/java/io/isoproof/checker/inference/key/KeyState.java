@@ -84,7 +84,8 @@ public final class KeyState {
   public LongList waitingReads = LongLists.EMPTY_LIST;
 
   /**
-   * The ranks of readers that saw {@link #lastWriter}'s version, and so precede the next writer.
+   * The readers that saw {@link #lastWriter}'s version, and so precede the next writer, as {@link
+   * #packTailReader}.
    */
   public final LongArrayList tailReaders = new LongArrayList(RETAINED_READER_CAPACITY);
 
@@ -128,6 +129,19 @@ public final class KeyState {
 
   public static int getReadLength(long read) {
     return (int) read & MAX_LENGTH;
+  }
+
+  /** Returns the rank, or its complement for a missing row. */
+  public static long packTailReader(long rank, boolean hasMissingRow) {
+    return hasMissingRow ? ~rank : rank;
+  }
+
+  public static long getTailRank(long tailReader) {
+    return tailReader ^ (tailReader >> (Long.SIZE - 1));
+  }
+
+  public static boolean hasMissingRow(long tailReader) {
+    return tailReader < 0;
   }
 
   /** Forgets all operations, and releases their memory. */

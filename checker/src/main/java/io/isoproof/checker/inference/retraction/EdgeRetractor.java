@@ -60,7 +60,8 @@ public final class EdgeRetractor {
           retraction.removeReadEdges(
               graph,
               baseRank + row,
-              TransactionBlock.getReadLength(block.getArguments()[operation]));
+              TransactionBlock.getReadLength(block.getArguments()[operation]),
+              block.hasMissingRow(operation));
         }
       }
     }

@@ -59,10 +59,10 @@ public final class Retraction {
   }
 
   /** Removes the edges, if any, that a read of {@code length} elements gave. */
-  void removeReadEdges(DependencyGraph graph, long reader, int length) {
+  void removeReadEdges(DependencyGraph graph, long reader, int length, boolean hasMissingRow) {
     if (reader < endRank && length < nextWriters.length) {
       removeEdge(graph, previousWriters[length], reader, EdgeKind.WRITE_READ);
-      removeEdge(graph, reader, nextWriters[length], EdgeKind.READ_WRITE);
+      removeEdge(graph, reader, nextWriters[length], EdgeKind.selectAntiDependency(hasMissingRow));
     }
   }
 

@@ -19,7 +19,10 @@ public final class DependencyResolver {
   private final AppendOrderRules rules;
   private final SweepKinds sweepKinds;
 
-  /** The reads of the current key that have not been tried yet, as {@link KeyState#packRead}. */
+  /**
+   * The reads of the current key that have not been tried yet, as {@link KeyState#packRead}, or the
+   * complement of the rank for a missing row.
+   */
   private final LongArrayList newReads = new LongArrayList();
 
   public DependencyResolver(
@@ -36,6 +39,11 @@ public final class DependencyResolver {
   /** Queues a read of a prefix of the version order for {@link #resolveKnownWriters}. */
   void addRead(long rank, int length) {
     newReads.add(KeyState.packRead(rank, length));
+  }
+
+  /** Like {@link #addRead} of the empty list, but its anti-dependencies are predicate edges. */
+  void addMissingRow(long rank) {
+    newReads.add(~rank);
   }
 
   /** Resolves the version order up to the first element whose writer may be in a later block. */
@@ -73,8 +81,12 @@ public final class DependencyResolver {
       edges.addEdge(state.lastWriter, writer, EdgeKind.WRITE_WRITE);
     }
     state.lastWriter = writer;
-    for (int reader = 0; reader < state.tailReaders.size(); reader++) {
-      edges.addEdge(state.tailReaders.getLong(reader), writer, EdgeKind.READ_WRITE);
+    for (int readerIndex = 0; readerIndex < state.tailReaders.size(); readerIndex++) {
+      long reader = state.tailReaders.getLong(readerIndex);
+      edges.addEdge(
+          KeyState.getTailRank(reader),
+          writer,
+          EdgeKind.selectAntiDependency(KeyState.hasMissingRow(reader)));
     }
     state.tailReaders.clear();
   }
@@ -86,16 +98,22 @@ public final class DependencyResolver {
     }
     for (int index = 0; index < newReads.size(); index++) {
       long read = newReads.getLong(index);
-      if (KeyState.getReadLength(read) > state.resolvedLength) {
+      if (read < 0) {
+        resolveRead(state, ~read, 0, /* hasMissingRow= */ true);
+      } else if (KeyState.getReadLength(read) > state.resolvedLength) {
         state.addWaitingRead(read);
       } else {
-        resolveRead(state, KeyState.getReadRank(read), KeyState.getReadLength(read));
+        resolveRead(
+            state,
+            KeyState.getReadRank(read),
+            KeyState.getReadLength(read),
+            /* hasMissingRow= */ false);
       }
     }
     newReads.clear();
   }
 
-  private void resolveRead(KeyState state, long reader, int length) {
+  private void resolveRead(KeyState state, long reader, int length, boolean hasMissingRow) {
     if (length > 0 && (state.interleaved || Append.isIntermediate(state.getAppendAt(length - 1)))) {
       rules.checkRead(state, reader, length);
     }
@@ -112,10 +130,10 @@ public final class DependencyResolver {
     for (int index = length; index < state.resolvedLength; index++) {
       long append = state.getAppendAt(index);
       if (Append.mayCommit(append)) {
-        edges.addEdge(reader, Append.getRank(append), EdgeKind.READ_WRITE);
+        edges.addEdge(reader, Append.getRank(append), EdgeKind.selectAntiDependency(hasMissingRow));
         return;
       }
     }
-    state.tailReaders.add(reader);
+    state.tailReaders.add(KeyState.packTailReader(reader, hasMissingRow));
   }
 }

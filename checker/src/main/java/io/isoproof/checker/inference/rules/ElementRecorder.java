@@ -115,6 +115,12 @@ public final class ElementRecorder {
     readCount++;
     int offset = TransactionBlock.getReadOffset(range);
     int length = TransactionBlock.getReadLength(range);
+    if (OperationHeader.hasMissingRow(header, length)) {
+      // It does not count as the sweep's read of the key, so it shows no lost write.
+      context.graph().noteMissingRow();
+      resolver.addMissingRow(rank);
+      return true;
+    }
     boolean isSweep = OperationHeader.isSweep(header);
     if (isSweep) {
       state.markSweepRead(rank, length, context.graph().getSweepKinds());

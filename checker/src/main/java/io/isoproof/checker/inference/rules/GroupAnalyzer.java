@@ -126,8 +126,12 @@ public final class GroupAnalyzer {
       long argument = block.getArgument(operation);
       if (OperationHeader.isRead(header)) {
         boolean isPrefix = recorder.recordRead(state, rank, header, block.elements, argument);
-        if (isPrefix && ordinal == 0 && operation < lastAppend) {
-          checkLostUpdate(state, rank, TransactionBlock.getReadLength(argument));
+        int length = TransactionBlock.getReadLength(argument);
+        if (isPrefix
+            && ordinal == 0
+            && operation < lastAppend
+            && !OperationHeader.hasMissingRow(header, length)) {
+          checkLostUpdate(state, rank, length);
         }
         if (!isInternallyConsistent(block, from, previousRead, operation)) {
           isConsistent = false;
