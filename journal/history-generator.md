@@ -47,7 +47,7 @@ and the sweep repeated a planted duplicate.
 
 The `every-anomaly` scenario first ran on snapshot isolation, where ordinary write skew hid the planted `G2-item-process`.
 At 60,000 transactions, planted cycles also hid less severe ones nearby: 4 of 25 types went unreported, although the verdict
-was right. The scenario now uses the serializable database, and its test uses 400,000 transactions.
+was right. The scenario now uses the serializable database, and its test uses 300,000 transactions.
 
 ## Giant components
 

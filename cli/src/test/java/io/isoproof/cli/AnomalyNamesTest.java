@@ -13,8 +13,9 @@ class AnomalyNamesTest {
     "G0, G0",
     "internal, internal",
     "g1, G0 G1a G1b G1c dirty-update future-read incompatible-order",
-    "G-single, G-single-item",
-    "G2, G-single-item G-nonadjacent-item G2-item lost-update",
+    "G-single, G-single G-single-item",
+    "G2-item, G-single-item G-nonadjacent-item G2-item lost-update",
+    "G2, G-single-item G-nonadjacent-item G2-item lost-update G-single G-nonadjacent G2",
     "PL-2-cycle-exists, G0 G1c",
     "G-single-item-process, G-single-item G-single-item-process"
   })

@@ -38,8 +38,11 @@ enum Scenario {
       case STANDARD -> Map.of();
       case APPENDS_256 -> Map.of("--appends-per-key", 256);
       case FEW_KEYS -> Map.of("--workers", 8, "--live-keys", 10);
+      // Ordinary write skew would displace the planted G2 cycles with predicate edges.
       case EVERY_ANOMALY ->
           Map.of(
+              "--isolation",
+              "serializable",
               "--plant",
               Arrays.stream(AnomalyType.values()).map(AnomalyType::toString).collect(joining(",")),
               "--consistency-model",

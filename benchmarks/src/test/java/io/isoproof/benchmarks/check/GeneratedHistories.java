@@ -24,9 +24,11 @@ record GeneratedHistories(Path directory) {
   static Trial parseTrial(Scenario scenario, String arguments) {
     CommandLine command =
         new CommandLine(new CheckBenchmark()).setCaseInsensitiveEnumValuesAllowed(true);
-    command.parseArgs(("--transactions " + TRANSACTION_COUNT + " " + arguments).strip().split(" "));
+    // A cycle can go unlisted if a more severe one is in the same page of the checker's graph.
+    int transactionCount = scenario == Scenario.EVERY_ANOMALY ? 300_000 : TRANSACTION_COUNT;
+    command.parseArgs(("--transactions " + transactionCount + " " + arguments).strip().split(" "));
     return Trial.parseWithDefaults(
-        command.getCommandSpec(), scenario.getDefaults(TRANSACTION_COUNT));
+        command.getCommandSpec(), scenario.getDefaults(transactionCount));
   }
 
   static GeneratorOptions parseOptions(Scenario scenario, String arguments) {

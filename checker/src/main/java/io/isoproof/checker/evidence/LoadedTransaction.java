@@ -47,9 +47,8 @@ final class LoadedTransaction {
       }
       if (operation instanceof MicroOperation.Append append) {
         appends.add(append.value());
-      } else if (isOk()
-          && operation instanceof MicroOperation.Read read
-          && read.values() instanceof List<Long> values) {
+      } else if (isOk() && operation instanceof MicroOperation.Read read && read.values() != null) {
+        List<Long> values = read.values();
         reads.add(
             new ObservedRead(
                 new ReadReference(rank, index),
