@@ -5,6 +5,7 @@ import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.databases.reference.client.ReferenceDatabase;
 import io.isoproof.databases.reference.protocol.Port;
 import io.isoproof.databases.reference.server.ReferenceLauncher;
@@ -12,6 +13,7 @@ import io.isoproof.databases.reference.server.StoreOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Connects the harness to the reference store. */
 public final class ReferencePlugin implements DatabasePlugin {
@@ -28,6 +30,16 @@ public final class ReferencePlugin implements DatabasePlugin {
   @Override
   public String getDefaultConsistencyModel(Map<String, String> options) {
     return "strong-snapshot-isolation";
+  }
+
+  @Override
+  public Set<ReadPattern> getReadPatterns(Map<String, String> options) {
+    return Set.of(ReadPattern.KEY_RANGE, ReadPattern.SECONDARY_INDEX);
+  }
+
+  @Override
+  public boolean supportsPauses(Map<String, String> options) {
+    return StoreOptions.parseOptions(options).bug().supportsPauses();
   }
 
   @Override

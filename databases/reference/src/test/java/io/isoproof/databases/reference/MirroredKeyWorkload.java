@@ -2,7 +2,10 @@ package io.isoproof.databases.reference;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.IndexTable;
 import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Query;
+import io.isoproof.api.ReadPattern;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,8 +19,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /**
- * Appends each value to a pair of keys, and checks isolation and durability from what the clients
- * saw, independently of the checker. Thread-safe.
+ * Appends each value to a pair of indexed keys, and checks isolation and durability from what the
+ * clients saw, independently of the checker. Thread-safe.
  */
 final class MirroredKeyWorkload {
   enum Violation {
@@ -25,7 +28,8 @@ final class MirroredKeyWorkload {
     STALE_READ,
     CHANGED_ELEMENT,
     FAILED_APPEND_PRESENT,
-    DUPLICATE_ELEMENT
+    DUPLICATE_ELEMENT,
+    INDEX_MISMATCH
   }
 
   /** The claim that {@code value} is committed at {@code index} of the lists of {@code pair}. */
@@ -47,8 +51,8 @@ final class MirroredKeyWorkload {
         (int) (value / VALUES_PER_GENERATION) * LIVE_PAIR_COUNT
             + ThreadLocalRandom.current().nextInt(LIVE_PAIR_COUNT);
     boolean appends = value % 2 == 0;
-    var firstRead = new MicroOperation.Read(2L * pair);
-    var secondRead = new MicroOperation.Read(2L * pair + 1);
+    var firstRead = new MicroOperation.Read(IndexTable.FIRST_KEY + 2L * pair);
+    var secondRead = new MicroOperation.Read(firstRead.key() + 1);
     List<MicroOperation> operations = new ArrayList<>(List.of(firstRead, secondRead));
     if (appends) {
       Collections.addAll(
@@ -89,19 +93,30 @@ final class MirroredKeyWorkload {
   Set<Violation> findViolations(LocalCluster cluster) throws Exception {
     long keyCount = 2 * (lastValue.get() / VALUES_PER_GENERATION + 1) * LIVE_PAIR_COUNT;
     List<MicroOperation.Read> reads =
-        LongStream.range(0, keyCount).mapToObj(MicroOperation.Read::new).toList();
+        LongStream.range(0, keyCount)
+            .mapToObj(offset -> new MicroOperation.Read(IndexTable.FIRST_KEY + offset))
+            .toList();
+    List<MicroOperation.Read> indexReads =
+        reads.stream()
+            .filter(read -> read.key() % IndexTable.BUCKET_SIZE == 0)
+            .map(read -> new Query(ReadPattern.SECONDARY_INDEX, read.key(), IndexTable.BUCKET_SIZE))
+            .flatMap(query -> query.getReads().stream())
+            .toList();
     try (Client client =
         cluster.getDatabase().openClient(cluster.getNodes().getFirst(), Duration.ofSeconds(10))) {
-      // The append to an unused key exempts this transaction from the bugs of read-only ones.
-      List<MicroOperation> operations = new ArrayList<>(reads);
-      operations.add(new MicroOperation.Append(-1, 0));
-      LocalCluster.waitUntil(() -> Workers.runTransaction(client, operations) == null);
+      for (List<MicroOperation.Read> transactionReads : List.of(reads, indexReads)) {
+        // The append to an unused key exempts this transaction from the bugs of read-only ones.
+        List<MicroOperation> operations = new ArrayList<>(transactionReads);
+        operations.add(new MicroOperation.Append(-1, 0));
+        LocalCluster.waitUntil(() -> Workers.runTransaction(client, operations) == null);
+      }
     }
-    for (MicroOperation.Read read : reads) {
-      long[] list = read.getResult();
+    for (int offset = 0; offset < keyCount; offset++) {
+      long[] list = reads.get(offset).getResult();
       checkInvariant(
-          Arrays.equals(list, reads.get((int) read.key() ^ 1).getResult()),
-          Violation.PARTIAL_TRANSACTION);
+          Arrays.equals(list, indexReads.get(offset).getResult()), Violation.INDEX_MISMATCH);
+      checkInvariant(
+          Arrays.equals(list, reads.get(offset ^ 1).getResult()), Violation.PARTIAL_TRANSACTION);
       checkInvariant(
           Arrays.stream(list).noneMatch(failedValues::contains), Violation.FAILED_APPEND_PRESENT);
       checkInvariant(

@@ -15,7 +15,10 @@ public enum Bug {
   DIRTY_READ,
   STALE_READ,
   LOST_WRITE,
-  SKIPPED_FSYNC;
+  SKIPPED_FSYNC,
+  PHANTOM,
+  STALE_INDEX,
+  EXPIRED_SNAPSHOT;
 
   public static Bug parseOptionValue(String value) {
     return Arrays.stream(values())
@@ -30,6 +33,11 @@ public enum Bug {
   /** A long fork takes four overlapping transactions, so it needs a longer lag to be frequent. */
   public Duration getDefaultStaleness() {
     return Duration.ofMillis(this == LONG_FORK ? 500 : 50);
+  }
+
+  /** Two defects choose versions that no log index describes, so no later step can read them. */
+  public boolean supportsPauses() {
+    return this != LONG_FORK && this != LOST_WRITE;
   }
 
   public String getOptionValue() {
@@ -54,6 +62,9 @@ public enum Bug {
       case DIRTY_READ -> new DirtyReadExecutor(documents, probability);
       case STALE_READ -> new StaleReadExecutor(documents, probability, staleness);
       case LOST_WRITE -> new LostWriteExecutor(documents, probability);
+      case PHANTOM -> new PhantomExecutor(documents, probability, staleness);
+      case STALE_INDEX -> new StaleIndexExecutor(documents, probability, staleness);
+      case EXPIRED_SNAPSHOT -> new ExpiredSnapshotExecutor(documents, probability, staleness);
     };
   }
 }

@@ -37,8 +37,10 @@ final class DirtyReadExecutor extends DefectiveExecutor {
   }
 
   @Override
-  protected void readList(TransactionRequest reader, long key, long snapshotIndex, ByteBuf output) {
-    super.readList(reader, key, snapshotIndex, output);
+  protected void readList(
+      TransactionRequest reader, MicroOperation.Read read, long snapshotIndex, ByteBuf output) {
+    long key = read.key();
+    super.readList(reader, read, snapshotIndex, output);
     if (reader.isReadOnly() && abortedAppends.containsKey(key)) {
       Varints.writeLong(output, abortedAppends.get(key));
     }

@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.bugs;
 
+import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.storage.DocumentStore;
 import io.isoproof.databases.reference.transaction.TransactionRequest;
 import io.netty.buffer.ByteBuf;
@@ -49,9 +50,11 @@ final class LongForkExecutor extends DefectiveExecutor {
   }
 
   @Override
-  protected void readList(TransactionRequest reader, long key, long snapshotIndex, ByteBuf output) {
+  protected void readList(
+      TransactionRequest reader, MicroOperation.Read read, long snapshotIndex, ByteBuf output) {
+    long key = read.key();
     super.readList(
-        reader, key, isWrittenRemotely(key) ? remoteSnapshotIndex : snapshotIndex, output);
+        reader, read, isWrittenRemotely(key) ? remoteSnapshotIndex : snapshotIndex, output);
   }
 
   private boolean isWrittenRemotely(long key) {

@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.bugs;
 
+import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.storage.DocumentStore;
 import io.isoproof.databases.reference.transaction.TransactionRequest;
 import io.netty.buffer.ByteBuf;
@@ -38,8 +39,10 @@ final class LostWriteExecutor extends DefectiveExecutor {
   }
 
   @Override
-  protected void readList(TransactionRequest reader, long key, long snapshotIndex, ByteBuf output) {
-    super.readList(reader, key, snapshotIndex, output);
+  protected void readList(
+      TransactionRequest reader, MicroOperation.Read read, long snapshotIndex, ByteBuf output) {
+    long key = read.key();
+    super.readList(reader, read, snapshotIndex, output);
     TransactionRequest writer = getPendingWriter(key);
     if (writer != null && acknowledged.contains(writer)) {
       writer.writeAppendedValues(key, writer.getAppends().size(), output);

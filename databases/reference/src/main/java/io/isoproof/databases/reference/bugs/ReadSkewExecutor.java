@@ -31,9 +31,11 @@ final class ReadSkewExecutor extends DefectiveExecutor {
   }
 
   @Override
-  protected void readList(TransactionRequest reader, long key, long snapshotIndex, ByteBuf output) {
+  protected void readList(
+      TransactionRequest reader, MicroOperation.Read read, long snapshotIndex, ByteBuf output) {
+    long key = read.key();
     boolean isFirstKey = key == reader.getOperations().getFirst().key();
-    super.readList(reader, key, isFirstKey ? firstKeySnapshotIndex : snapshotIndex, output);
+    super.readList(reader, read, isFirstKey ? firstKeySnapshotIndex : snapshotIndex, output);
   }
 
   private boolean isAffected(TransactionRequest transaction, long staleIndex) {

@@ -7,6 +7,8 @@ import io.isoproof.databases.reference.protocol.TransactionCodec;
 public enum ErrorCode {
   /** A concurrent transaction committed a write to the same key first. */
   WRITE_CONFLICT(ErrorOutcome.FAILED),
+  /** The leader no longer has the versions that the transaction read before its pause. */
+  SNAPSHOT_UNAVAILABLE(ErrorOutcome.FAILED),
   /** No leader accepted the transaction within the timeout. */
   NO_LEADER(ErrorOutcome.FAILED),
   /** The transaction exceeds {@link TransactionCodec#MAX_OPERATION_COUNT}, and was not sent. */

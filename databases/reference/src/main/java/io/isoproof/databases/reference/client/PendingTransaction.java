@@ -1,10 +1,10 @@
 package io.isoproof.databases.reference.client;
 
-import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
+import io.isoproof.databases.reference.protocol.TransactionStep;
 import java.time.Duration;
-import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -13,8 +13,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transaction for which a worker waits. Shared by the worker, the sender thread and the event
- * loop.
+ * A step of a transaction for which a worker waits. Shared by the worker, the sender thread and the
+ * event loop.
  */
 final class PendingTransaction {
   private enum State {
@@ -23,16 +23,18 @@ final class PendingTransaction {
     ABANDONED
   }
 
-  /** Either {@code error}, or the {@code lists} that a committed transaction read. */
-  private record Result(@Nullable ErrorCode error, List<long[]> lists) {}
+  /** Either {@code error}, or the {@code reply} to a step that succeeded. */
+  private record Result(@Nullable ErrorCode error, TransactionStep.@Nullable Result reply) {}
 
   private final Transaction transaction;
+  private final TransactionStep step;
   private final Duration timeout;
   private final AtomicReference<State> state = new AtomicReference<>(State.QUEUED);
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private volatile Node contactedNode;
 
-  PendingTransaction(Transaction transaction, Duration timeout) {
+  PendingTransaction(Transaction transaction, TransactionStep step, Duration timeout) {
+    this.step = step;
     this.transaction = transaction;
     this.timeout = timeout;
     contactedNode = transaction.getNode();
@@ -42,8 +44,8 @@ final class PendingTransaction {
     return timeout;
   }
 
-  List<MicroOperation> getOperations() {
-    return transaction.getOperations();
+  TransactionStep getStep() {
+    return step;
   }
 
   /**
@@ -66,44 +68,46 @@ final class PendingTransaction {
     return result.isDone();
   }
 
-  void reportCommit(List<long[]> lists) {
-    result.complete(new Result(null, lists));
+  void reportReply(TransactionStep.Result reply) {
+    switch (reply.outcome()) {
+      case SUCCESS -> result.complete(new Result(null, reply));
+      case WRITE_CONFLICT -> reportError(ErrorCode.WRITE_CONFLICT);
+      case SNAPSHOT_UNAVAILABLE -> reportError(ErrorCode.SNAPSHOT_UNAVAILABLE);
+    }
   }
 
   void reportError(ErrorCode error) {
-    result.complete(new Result(error, List.of()));
+    result.complete(new Result(error, null));
   }
 
-  /** Waits on the worker's thread, and stores the lists that were read in the transaction. */
-  void awaitCommit() throws StoreException, InterruptedException {
+  /** Waits on the worker's thread. */
+  TransactionStep.Result awaitSuccess() throws StoreException, InterruptedException {
     Result received = awaitResult();
     if (received.error() != null) {
       throw new StoreException(received.error());
     }
-    int listIndex = 0;
-    for (MicroOperation operation : getOperations()) {
-      if (operation instanceof MicroOperation.Read read) {
-        read.setResult(received.lists().get(listIndex++));
-      }
-    }
+    return Objects.requireNonNull(received.reply());
   }
 
   private Result awaitResult() throws InterruptedException {
     try {
       return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException | ExecutionException e) {
-      stopWaiting();
-      return new Result(
-          transaction.isCommitSent() ? ErrorCode.TIMEOUT : ErrorCode.NO_LEADER, List.of());
+      return new Result(stopWaiting() ? ErrorCode.TIMEOUT : ErrorCode.NO_LEADER, null);
     } finally {
       stopWaiting();
     }
   }
 
-  private void stopWaiting() {
-    if (state.getAndSet(State.ABANDONED) == State.SENT) {
-      transaction.markCommitSent();
+  /** Returns whether this call found the step sent. */
+  private boolean stopWaiting() {
+    boolean isSent = state.getAndSet(State.ABANDONED) == State.SENT;
+    if (isSent) {
       transaction.setNode(contactedNode);
+      if (step.isLast()) {
+        transaction.markCommitSent();
+      }
     }
+    return isSent;
   }
 }

@@ -2,9 +2,12 @@ package io.isoproof.databases.reference.client;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
+import io.isoproof.databases.reference.protocol.TransactionStep;
 import java.time.Duration;
+import java.util.List;
 
 /** One worker's view of the process's shared connections. It has no state of its own. */
 record ReferenceClient(TransactionSender sender, Duration timeout) implements Client {
@@ -14,16 +17,51 @@ record ReferenceClient(TransactionSender sender, Duration timeout) implements Cl
     if (transaction.getOperations().size() > TransactionCodec.MAX_OPERATION_COUNT) {
       throw new StoreException(ErrorCode.TOO_MANY_OPERATIONS);
     }
-    PendingTransaction pending = new PendingTransaction(transaction, timeout);
+    List<MicroOperation> operations = transaction.getOperations();
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long snapshotIndex = TransactionStep.NO_SNAPSHOT;
+    int startIndex = 0;
+    for (int index = 1; index < operations.size(); index++) {
+      if (operations.get(index) instanceof MicroOperation.Read read
+          && read.getPause().isPositive()) {
+        var step = new TransactionStep(operations.subList(0, index), snapshotIndex, false);
+        snapshotIndex = executeStep(transaction, step, startIndex, deadlineNanos);
+        startIndex = index;
+        transaction.pauseBefore(read);
+      }
+    }
+    var lastStep = new TransactionStep(operations, snapshotIndex, true);
+    executeStep(transaction, lastStep, startIndex, deadlineNanos);
+    QueryRows.finishQueries(operations);
+  }
+
+  /** Sets the results of the operations from {@code startIndex}, and returns the snapshot. */
+  private long executeStep(
+      Transaction transaction, TransactionStep step, int startIndex, long deadlineNanos)
+      throws StoreException, InterruptedException {
+    PendingTransaction pending =
+        new PendingTransaction(
+            transaction, step, Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime())));
     sender.enqueueTransaction(pending);
-    pending.awaitCommit();
+    TransactionStep.Result result = pending.awaitSuccess();
+    int listIndex = 0;
+    for (int index = 0; index < step.operations().size(); index++) {
+      if (step.operations().get(index) instanceof MicroOperation.Read read) {
+        long[] elements = result.lists().get(listIndex++);
+        if (index >= startIndex) {
+          read.setResult(elements);
+        }
+      }
+    }
+    return result.snapshotIndex();
   }
 
   @Override
   public ErrorOutcome classifyError(Exception error, Transaction transaction) {
-    return error instanceof StoreException failure
-        ? failure.getCode().getOutcome()
-        : ErrorOutcome.INDETERMINATE;
+    if (error instanceof StoreException failure) {
+      return transaction.isCommitSent() ? failure.getCode().getOutcome() : ErrorOutcome.FAILED;
+    }
+    return ErrorOutcome.INDETERMINATE;
   }
 
   @Override

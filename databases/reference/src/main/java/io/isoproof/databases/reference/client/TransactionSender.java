@@ -82,7 +82,7 @@ final class TransactionSender implements AutoCloseable {
     while (next != null) {
       if (next.markSent(leader.getNode())) {
         transactions.add(next);
-        TransactionCodec.writeOperations(body, next.getOperations());
+        TransactionCodec.writeStep(body, next.getStep());
       }
       next = body.readableBytes() < TARGET_REQUEST_LENGTH ? queue.poll() : null;
     }
@@ -134,11 +134,6 @@ final class TransactionSender implements AutoCloseable {
   }
 
   private static void deliverResult(PendingTransaction transaction, ByteBuf results) {
-    List<long[]> lists = TransactionCodec.readResult(results, transaction.getOperations());
-    if (lists == null) {
-      transaction.reportError(ErrorCode.WRITE_CONFLICT);
-    } else {
-      transaction.reportCommit(lists);
-    }
+    transaction.reportReply(TransactionCodec.readResult(results, transaction.getStep()));
   }
 }

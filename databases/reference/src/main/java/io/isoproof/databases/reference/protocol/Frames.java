@@ -39,6 +39,9 @@ public final class Frames {
    */
   public static final byte READ_APPLIED = 3;
 
+  /** Request type. As {@link #READ_APPLIED}, but the lists come from the secondary index. */
+  public static final byte READ_APPLIED_INDEX = 4;
+
   public static final byte OK = 0;
 
   /** Result: the node executed none of the transactions. */

@@ -1,51 +1,89 @@
 package io.isoproof.databases.reference.protocol;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Query;
+import io.isoproof.api.ReadPattern;
+import io.isoproof.databases.reference.protocol.TransactionStep.Outcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
- * Encodes transactions and their results. A transaction is an operation count, then for each
- * operation an append flag, the key and an append's value. A result is a commit flag, then for each
- * read of a committed transaction the list's length in bytes and its elements. All numbers are
- * varints.
+ * Encodes the steps of transactions and their results. A step is a header with its snapshot, an
+ * operation count, then for each operation its kind, the key, and an append's value or a query's
+ * key count. A result is an outcome, then the snapshot unless the step is the last, then for each
+ * read the list's length in bytes and its elements. All numbers are varints.
  */
 public final class TransactionCodec {
   /** The limit for the micro-operations of one transaction. */
   public static final int MAX_OPERATION_COUNT = 10_000;
 
+  private static final byte READ = 0;
+  private static final byte APPEND = 1;
+
+  /** The kind of a query is this plus the index of its pattern. */
+  private static final byte FIRST_QUERY = 2;
+
+  private static final List<ReadPattern> PATTERNS = List.of(ReadPattern.values());
+  private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+
   private TransactionCodec() {}
 
-  public static void writeOperations(ByteBuf output, List<MicroOperation> operations) {
-    Varints.writeLong(output, operations.size());
-    for (MicroOperation operation : operations) {
-      output.writeBoolean(operation instanceof MicroOperation.Append);
-      Varints.writeLong(output, operation.key());
-      if (operation instanceof MicroOperation.Append append) {
-        Varints.writeLong(output, append.value());
+  public static void writeStep(ByteBuf output, TransactionStep step) {
+    Varints.writeLong(output, (step.snapshotIndex() + 1) << 1 | (step.isLast() ? 0 : 1));
+    Varints.writeLong(output, step.operations().size());
+    for (MicroOperation operation : step.operations()) {
+      switch (operation) {
+        case MicroOperation.Append(long key, long value) -> {
+          Varints.writeLong(output.writeByte(APPEND), key);
+          Varints.writeLong(output, value);
+        }
+        case MicroOperation.Read read -> {
+          Query query = read.getQuery();
+          if (query == null) {
+            Varints.writeLong(output.writeByte(READ), read.key());
+          } else if (query.startsWith(read)) {
+            Varints.writeLong(
+                output.writeByte(FIRST_QUERY + PATTERNS.indexOf(query.getPattern())), read.key());
+            Varints.writeLong(output, query.getReads().size());
+          }
+        }
       }
     }
   }
 
-  public static List<MicroOperation> readOperations(ByteBuf input) {
-    List<MicroOperation> operations = new ArrayList<>();
-    for (int remainingCount = Varints.readInt(input); remainingCount > 0; remainingCount--) {
-      boolean isAppend = input.readBoolean();
+  public static TransactionStep readStep(ByteBuf input) {
+    long header = Varints.readLong(input);
+    int operationCount = readCount(input);
+    List<MicroOperation> operations = new ArrayList<>(operationCount);
+    while (operations.size() < operationCount) {
+      byte kind = input.readByte();
       long key = Varints.readLong(input);
-      operations.add(
-          isAppend
-              ? new MicroOperation.Append(key, Varints.readLong(input))
-              : new MicroOperation.Read(key));
+      switch (kind) {
+        case READ -> operations.add(new MicroOperation.Read(key));
+        case APPEND -> operations.add(new MicroOperation.Append(key, Varints.readLong(input)));
+        default ->
+            operations.addAll(
+                new Query(PATTERNS.get(kind - FIRST_QUERY), key, readCount(input)).getReads());
+      }
     }
-    return operations;
+    return new TransactionStep(operations, (header >>> 1) - 1, (header & 1) == 0);
   }
 
-  public static void writeOutcome(ByteBuf output, boolean committed) {
-    output.writeBoolean(committed);
+  private static int readCount(ByteBuf input) {
+    return Objects.checkIndex(Varints.readInt(input), MAX_OPERATION_COUNT + 1);
+  }
+
+  public static void writeOutcome(ByteBuf output, Outcome outcome) {
+    output.writeByte(OUTCOMES.indexOf(outcome));
+  }
+
+  /** Follows {@link Outcome#SUCCESS} in the result of a step that is not the last. */
+  public static void writeSnapshot(ByteBuf output, long snapshotIndex) {
+    Varints.writeLong(output, snapshotIndex);
   }
 
   public static void writeList(ByteBuf output, ByteBuf encodedElements) {
@@ -53,20 +91,19 @@ public final class TransactionCodec {
     output.writeBytes(encodedElements);
   }
 
-  /**
-   * Returns the lists that {@code operations} read, in order, or null if the transaction aborted.
-   */
-  public static @Nullable List<long[]> readResult(ByteBuf input, List<MicroOperation> operations) {
-    if (!input.readBoolean()) {
-      return null;
+  public static TransactionStep.Result readResult(ByteBuf input, TransactionStep step) {
+    Outcome outcome = OUTCOMES.get(input.readByte());
+    if (outcome != Outcome.SUCCESS) {
+      return new TransactionStep.Result(outcome, TransactionStep.NO_SNAPSHOT, List.of());
     }
-    List<long[]> lists = new ArrayList<>(operations.size());
-    for (MicroOperation operation : operations) {
+    long snapshotIndex = step.isLast() ? TransactionStep.NO_SNAPSHOT : Varints.readLong(input);
+    List<long[]> lists = new ArrayList<>(step.operations().size());
+    for (MicroOperation operation : step.operations()) {
       if (operation instanceof MicroOperation.Read) {
         lists.add(readList(input));
       }
     }
-    return lists;
+    return new TransactionStep.Result(outcome, snapshotIndex, lists);
   }
 
   /** Decodes from an array, because a buffer checks its bounds and its references for each byte. */

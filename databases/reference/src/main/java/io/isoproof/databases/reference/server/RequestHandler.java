@@ -11,9 +11,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +65,10 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     switch (type) {
       case Frames.STATUS -> reportStatus(context.channel(), requestId, request);
       case Frames.EXECUTE -> executeTransactions(context.channel(), requestId, request);
-      case Frames.READ_APPLIED -> readAppliedState(context, requestId, request);
+      case Frames.READ_APPLIED ->
+          readAppliedState(context, requestId, request, engine::readAppliedLists);
+      case Frames.READ_APPLIED_INDEX ->
+          readAppliedState(context, requestId, request, engine::readAppliedIndex);
       default -> throw new IllegalArgumentException("Unknown request type " + type);
     }
   }
@@ -117,12 +122,16 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private void readAppliedState(ChannelHandlerContext context, long requestId, ByteBuf request) {
+  private void readAppliedState(
+      ChannelHandlerContext context,
+      long requestId,
+      ByteBuf request,
+      Function<long[], ByteBuffer[]> reader) {
     if (!replica.isCaughtUp()) {
       throw new IllegalStateException("This node has not caught up since its start");
     }
     long[] keys = ScanCodec.readKeys(request);
-    CompletableFuture.supplyAsync(() -> ScanCodec.encodeLists(engine.readAppliedLists(keys)))
+    CompletableFuture.supplyAsync(() -> ScanCodec.encodeLists(reader.apply(keys)))
         .whenComplete(
             (lists, error) -> {
               if (error == null) {

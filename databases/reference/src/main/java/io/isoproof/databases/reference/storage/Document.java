@@ -27,6 +27,10 @@ final class Document {
     Varints.writeLong(elements, value);
   }
 
+  long getFirstCommitIndex() {
+    return commitIndexes.getLong(0);
+  }
+
   boolean isModifiedAfter(long logIndex) {
     return !commitIndexes.isEmpty() && commitIndexes.topLong() > logIndex;
   }

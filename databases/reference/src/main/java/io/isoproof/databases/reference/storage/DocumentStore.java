@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.storage;
 
+import io.isoproof.api.IndexTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -19,12 +20,14 @@ public final class DocumentStore {
   private final CheckpointStore checkpoints;
   private final Long2ObjectMap<Document> recentDocuments = new Long2ObjectOpenHashMap<>();
   private LogPosition appliedPosition;
+  private long oldestSnapshotIndex;
   private long appendsSinceCheckpoint;
   private PrefetchedDocuments prefetched = PrefetchedDocuments.NONE;
 
   public DocumentStore(CheckpointStore checkpoints) {
     this.checkpoints = checkpoints;
     appliedPosition = checkpoints.getPosition();
+    oldestSnapshotIndex = appliedPosition.index();
   }
 
   public LogPosition getAppliedPosition() {
@@ -45,6 +48,12 @@ public final class DocumentStore {
     }
     ByteBuffer elements = prefetched.elements().get(key);
     return elements == null ? checkpoints.readElements(key) : elements.duplicate();
+  }
+
+  /** Like {@link #readVersion}, from the secondary index alone. */
+  public ByteBuffer readIndexedVersion(long key, long snapshotIndex) {
+    return BucketIndex.extractElements(
+        readVersion(BucketIndex.findRecordKey(key), snapshotIndex), key);
   }
 
   /** Returns the applied version of each of {@code keys} that is in memory, by its index. */
@@ -89,8 +98,27 @@ public final class DocumentStore {
     return document != null && document.isModifiedAfter(snapshotIndex);
   }
 
-  /** Appends {@code value} to {@code key}, in the version of the applied position. */
+  /** Returns the log index of the first append to {@code key} in memory, or 0 without one. */
+  public long findFirstModification(long key) {
+    Document document = recentDocuments.get(key);
+    return document == null ? 0 : document.getFirstCommitIndex();
+  }
+
+  /** Returns whether the versions at {@code snapshotIndex} are applied, and all still exist. */
+  public boolean hasSnapshot(long snapshotIndex) {
+    return snapshotIndex >= oldestSnapshotIndex && snapshotIndex <= appliedPosition.index();
+  }
+
+  /** Appends {@code value} to {@code key} and its index, in the version of the applied position. */
   public void appendElement(long key, long value) {
+    appendToDocument(key, value);
+    if (IndexTable.containsKey(key)) {
+      appendToDocument(BucketIndex.findRecordKey(key), BucketIndex.findRowOffset(key));
+      appendToDocument(BucketIndex.findRecordKey(key), value);
+    }
+  }
+
+  private void appendToDocument(long key, long value) {
     Document document = recentDocuments.get(key);
     if (document == null) {
       document = new Document(checkpoints.readElements(key));
@@ -124,6 +152,7 @@ public final class DocumentStore {
         entries.remove();
       }
     }
+    oldestSnapshotIndex = checkpointIndex; // An evicted document keeps only its last version.
     appendsSinceCheckpoint = 0;
     return new Checkpoint(appliedPosition, modified);
   }
@@ -132,5 +161,6 @@ public final class DocumentStore {
   public void resetToCheckpoint() {
     recentDocuments.clear();
     appliedPosition = checkpoints.getPosition();
+    oldestSnapshotIndex = appliedPosition.index();
   }
 }

@@ -3,6 +3,7 @@ package io.isoproof.databases.reference.transaction;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
 import io.isoproof.databases.reference.protocol.Varints;
+import io.isoproof.databases.reference.storage.BucketIndex;
 import io.isoproof.databases.reference.storage.Checkpoint;
 import io.isoproof.databases.reference.storage.DocumentStore;
 import io.isoproof.databases.reference.storage.LogPosition;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -67,7 +69,7 @@ public final class TransactionEngine {
       long leaderTerm, ByteBuf input, ByteBuf output, Consumer<ByteBuf> earlyResultListener) {
     List<TransactionRequest> transactions = new ArrayList<>();
     while (input.isReadable()) {
-      transactions.add(new TransactionRequest(TransactionCodec.readOperations(input)));
+      transactions.add(new TransactionRequest(TransactionCodec.readStep(input)));
     }
     long[] bulkKeys =
         transactions.stream()
@@ -104,7 +106,8 @@ public final class TransactionEngine {
     for (int index = 0; index < transactions.size(); index++) {
       TransactionRequest transaction = transactions.get(index);
       int resultOffset = output.writerIndex();
-      if (executor.executeTransaction(transaction, output)
+      if (executor.checkSnapshot(transaction, output)
+          && executor.executeTransaction(transaction, output)
           && (readConcern == ReadConcern.MAJORITY || !transaction.getAppends().isEmpty())) {
         batch.addTransaction(transaction);
       } else {
@@ -128,6 +131,15 @@ public final class TransactionEngine {
     Int2ObjectMap<ByteBuffer> recentVersions = findRecentVersions(keys);
     ByteBuffer[] lists = documents.readCheckpointedVersions(keys);
     recentVersions.forEach((index, version) -> lists[index] = version);
+    return lists;
+  }
+
+  /** Like {@link #readAppliedLists}, from the secondary index alone. */
+  public ByteBuffer[] readAppliedIndex(long[] keys) {
+    ByteBuffer[] records =
+        readAppliedLists(Arrays.stream(keys).map(BucketIndex::findRecordKey).toArray());
+    ByteBuffer[] lists = new ByteBuffer[keys.length];
+    Arrays.setAll(lists, index -> BucketIndex.extractElements(records[index], keys[index]));
     return lists;
   }
 

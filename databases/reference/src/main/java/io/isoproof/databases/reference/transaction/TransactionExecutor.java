@@ -1,7 +1,11 @@
 package io.isoproof.databases.reference.transaction;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Query;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
+import io.isoproof.databases.reference.protocol.TransactionStep;
+import io.isoproof.databases.reference.protocol.TransactionStep.Outcome;
 import io.isoproof.databases.reference.storage.DocumentStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -14,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Executes transactions on the leader under snapshot isolation. A transaction's snapshot is the
- * applied state, so the concurrent transactions that precede it are exactly those still being
- * replicated. It aborts if one of them writes a key that it writes: the first committer wins.
+ * applied state at its first step, so the concurrent transactions that precede it are those applied
+ * since, and those still being replicated. It aborts if one of them writes a key that it writes:
+ * the first committer wins.
  *
  * <p>The protected methods are the steps that deliberate defects override. Guarded by the {@link
  * TransactionEngine}'s monitor.
@@ -33,15 +38,25 @@ public class TransactionExecutor {
     this.documents = documents;
   }
 
+  /** Returns whether {@code transaction} can execute, and otherwise writes its result. */
+  final boolean checkSnapshot(TransactionRequest transaction, ByteBuf output) {
+    TransactionStep step = transaction.getStep();
+    if (step.isFirst() || documents.hasSnapshot(step.snapshotIndex())) {
+      return true;
+    }
+    TransactionCodec.writeOutcome(output, Outcome.SNAPSHOT_UNAVAILABLE);
+    return false;
+  }
+
   /** Writes the result to {@code output}, and returns whether the transaction may commit. */
   protected boolean executeTransaction(TransactionRequest transaction, ByteBuf output) {
     for (MicroOperation.Append append : transaction.getAppends()) {
       if (hasConflict(transaction, append.key())) {
-        TransactionCodec.writeOutcome(output, false);
+        TransactionCodec.writeOutcome(output, Outcome.WRITE_CONFLICT);
         return false;
       }
     }
-    TransactionCodec.writeOutcome(output, true);
+    TransactionCodec.writeOutcome(output, Outcome.SUCCESS);
     executeReads(transaction, output);
     for (MicroOperation.Append append : transaction.getAppends()) {
       pendingWriters.put(append.key(), transaction);
@@ -51,31 +66,46 @@ public class TransactionExecutor {
 
   private void executeReads(TransactionRequest transaction, ByteBuf output) {
     long snapshotIndex = selectSnapshot(transaction);
+    if (!transaction.getStep().isLast()) {
+      TransactionCodec.writeSnapshot(output, snapshotIndex);
+    }
     int appendCount = 0;
     for (MicroOperation operation : transaction.getOperations()) {
-      if (operation instanceof MicroOperation.Append) {
-        appendCount++;
-      } else {
-        readList(transaction, operation.key(), snapshotIndex, listBuffer.clear());
-        transaction.writeAppendedValues(operation.key(), appendCount, listBuffer);
+      if (operation instanceof MicroOperation.Read read) {
+        readList(transaction, read, snapshotIndex, listBuffer.clear());
+        transaction.writeAppendedValues(read.key(), appendCount, listBuffer);
         TransactionCodec.writeList(output, listBuffer);
+      } else {
+        appendCount++;
       }
     }
   }
 
   /** Returns whether the write of {@code transaction} to {@code key} must abort it. */
   protected boolean hasConflict(TransactionRequest transaction, long key) {
-    return pendingWriters.containsKey(key);
+    TransactionStep step = transaction.getStep();
+    return pendingWriters.containsKey(key)
+        || (!step.isFirst() && documents.isModifiedAfter(key, step.snapshotIndex()));
   }
 
   /** Returns the log index at which {@code transaction} reads. */
   protected long selectSnapshot(TransactionRequest transaction) {
-    return documents.getAppliedPosition().index();
+    TransactionStep step = transaction.getStep();
+    return step.isFirst() ? documents.getAppliedPosition().index() : step.snapshotIndex();
   }
 
-  /** Writes the elements of {@code key} that {@code reader} sees, without its own appends. */
-  protected void readList(TransactionRequest reader, long key, long snapshotIndex, ByteBuf output) {
-    output.writeBytes(documents.readVersion(key, snapshotIndex));
+  /** Writes the elements that {@code read} sees, without the appends of {@code reader}. */
+  protected void readList(
+      TransactionRequest reader, MicroOperation.Read read, long snapshotIndex, ByteBuf output) {
+    output.writeBytes(
+        usesIndex(read)
+            ? documents.readIndexedVersion(read.key(), snapshotIndex)
+            : documents.readVersion(read.key(), snapshotIndex));
+  }
+
+  protected static boolean usesIndex(MicroOperation.Read read) {
+    Query query = read.getQuery();
+    return query != null && query.getPattern() == ReadPattern.SECONDARY_INDEX;
   }
 
   /** Returns the future after which the client gets the results of {@code transactions}. */

@@ -1,19 +1,20 @@
 package io.isoproof.databases.reference.transaction;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.databases.reference.protocol.TransactionStep;
 import io.isoproof.databases.reference.protocol.Varints;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A transaction as the leader received it. Immutable, and compared by identity. */
+/** A step of a transaction as the leader received it. Immutable, and compared by identity. */
 public final class TransactionRequest {
-  private final List<MicroOperation> operations;
+  private final TransactionStep step;
   private final List<MicroOperation.Append> appends = new ArrayList<>();
 
-  TransactionRequest(List<MicroOperation> operations) {
-    this.operations = operations;
-    for (MicroOperation operation : operations) {
+  TransactionRequest(TransactionStep step) {
+    this.step = step;
+    for (MicroOperation operation : step.operations()) {
       if (operation instanceof MicroOperation.Append append) {
         appends.add(append);
       }
@@ -21,15 +22,25 @@ public final class TransactionRequest {
   }
 
   public List<MicroOperation> getOperations() {
-    return operations;
+    return step.operations();
   }
 
+  public TransactionStep getStep() {
+    return step;
+  }
+
+  /** Returns the appends that commit with this step. */
   public List<MicroOperation.Append> getAppends() {
-    return appends;
+    return step.isLast() ? appends : List.of();
   }
 
+  /** Returns whether this is a whole transaction without appends. */
   public boolean isReadOnly() {
-    return appends.isEmpty();
+    return appends.isEmpty() && step.isFirst() && step.isLast();
+  }
+
+  public boolean appendsTo(long key) {
+    return appends.stream().anyMatch(append -> append.key() == key);
   }
 
   /** Writes the values that the first {@code appendCount} appends add to {@code key}. */

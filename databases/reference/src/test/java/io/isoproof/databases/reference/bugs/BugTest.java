@@ -3,7 +3,9 @@ package io.isoproof.databases.reference.bugs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.databases.reference.EngineFixture;
+import io.isoproof.databases.reference.transaction.ReadConcern;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +48,41 @@ class BugTest {
       store.commitTransaction("a2=2");
       assertThat(store.executeTransaction("r1 r2")).isEqualTo(firstRead);
       assertThat(store.executeTransaction("r1 r2")).isEqualTo(secondRead);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, [1] [] [] [] [1]", "1, [] [] [] [] [1]"})
+  void phantomHidesANewRowFromAQueryButNotFromAReadByKey(double probability, String expected)
+      throws Exception {
+    try (var store = new EngineFixture(directory, Bug.PHANTOM, probability)) {
+      store.commitTransaction("a1=1");
+      assertThat(store.executeTransaction("q1 r1")).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, '[1, 2] [] [] []'", "1, [1] [] [] []"})
+  void staleIndexReturnsAnOldListThatAKeyRangeDoesNot(double probability, String expected)
+      throws Exception {
+    try (var store = new EngineFixture(directory, Bug.STALE_INDEX, probability)) {
+      store.commitTransaction("a600500000000=1");
+      store.commitTransaction("a600500000000=2");
+      assertThat(store.executeTransaction("i600500000000")).isEqualTo(expected);
+      assertThat(store.executeTransaction("q600500000000")).isEqualTo("[1, 2] [] [] []");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, []", "1, [1]"})
+  void expiredSnapshotShowsACommitDuringThePause(double probability, String expected)
+      throws Exception {
+    try (var store =
+        new EngineFixture(
+            directory, Bug.EXPIRED_SNAPSHOT, probability, ReadConcern.MAJORITY, Duration.ZERO)) {
+      assertThat(store.beginTransaction("r1")).isEqualTo("[]");
+      store.commitTransaction("a1=1 a2=1");
+      assertThat(store.resumeTransaction("r1 r2")).endsWith(" " + expected);
     }
   }
 

@@ -216,7 +216,7 @@ class ReferenceClientTest {
                 .writeBytes(node.name().getBytes(StandardCharsets.UTF_8)));
         return;
       }
-      receivedOperations.addAll(TransactionCodec.readOperations(request));
+      receivedOperations.addAll(TransactionCodec.readStep(request).operations());
       switch (script.remove()) {
         case COMMIT -> context.writeAndFlush(reply.writeByte(Frames.OK).writeBoolean(true));
         case CONFLICT -> context.writeAndFlush(reply.writeByte(Frames.OK).writeBoolean(false));

@@ -15,11 +15,16 @@ class TransactionCodecTest {
   @ValueSource(strings = {"0780", "07ffffffffffffffffffffff01"})
   void readsATruncatedOrOverlongElementAsCorrupt(String listHex) {
     ByteBuf result = Unpooled.buffer();
-    TransactionCodec.writeOutcome(result, true);
+    TransactionCodec.writeOutcome(result, TransactionStep.Outcome.SUCCESS);
     TransactionCodec.writeList(result, Unpooled.wrappedBuffer(HexFormat.of().parseHex(listHex)));
     TransactionCodec.writeList(result, Unpooled.wrappedBuffer(new byte[] {8}));
 
-    assertThat(TransactionCodec.readResult(result, List.of(new Read(1), new Read(2))))
+    assertThat(
+            TransactionCodec.readResult(
+                    result,
+                    new TransactionStep(
+                        List.of(new Read(1), new Read(2)), TransactionStep.NO_SNAPSHOT, true))
+                .lists())
         .containsExactly(new long[] {7, Read.CORRUPT_ELEMENT}, new long[] {8});
   }
 }

@@ -34,6 +34,52 @@ class TransactionEngineTest {
   }
 
   @Test
+  void queriesReadTheSnapshotAndTheirTransactionsEarlierAppends() throws Exception {
+    store.commitTransaction("a600500000001=1 a600500000004=9 a600500000001=2");
+    store.executeTransaction("a600500000003=8");
+    assertThat(store.executeTransaction("i600500000000 a600500000002=3 q600500000001"))
+        .isEqualTo("[] [1, 2] [] [] [1, 2] [3] [] [9]");
+  }
+
+  @Test
+  void transactionKeepsItsSnapshotThroughAPauseAndAFailover() throws Exception {
+    store.commitTransaction("a1=1");
+    assertThat(store.beginTransaction("a3=3 r1 r3")).isEqualTo("[1] [3]");
+    assertThat(store.getLastReply()).isNotDone();
+    store.commitTransaction("a1=2 a2=2 a600500000000=2");
+    store.startTerm();
+    assertThat(store.executeTransaction("r3")).isEqualTo("[]");
+
+    assertThat(store.resumeTransaction("r1 a2=4")).isEqualTo(EngineFixture.ABORTED);
+    assertThat(store.resumeTransaction("a3=3 r1 r2 i600500000000")).isEqualTo("[1] [] [] [] [] []");
+  }
+
+  @Test
+  void snapshotIsUnavailableOnceItsVersionsHaveLeftMemory() throws Exception {
+    store.beginTransaction("r1");
+    store.commitTransaction("a2=2");
+    store.checkpoints.writeCheckpoint(store.engine.pollCheckpoint(0));
+    assertThat(store.resumeTransaction("r1 r2")).isEqualTo("[] []");
+
+    store.checkpoints.writeCheckpoint(store.engine.pollCheckpoint(0));
+
+    assertThat(store.resumeTransaction("r1 r2")).isEqualTo(EngineFixture.EXPIRED);
+  }
+
+  @Test
+  void indexSurvivesAResetToTheCheckpointAndOlderSnapshotsDoNot() throws Exception {
+    store.beginTransaction("r1");
+    store.commitTransaction("a600500000001=1");
+    store.checkpoints.writeCheckpoint(store.engine.pollCheckpoint(0));
+
+    store.engine.resetToCheckpoint();
+
+    assertThat(store.resumeTransaction("r1")).isEqualTo(EngineFixture.EXPIRED);
+    store.commitTransaction("a600500000001=2");
+    assertThat(store.executeTransaction("i600500000000")).isEqualTo("[] [1, 2] [] []");
+  }
+
+  @Test
   void keysAndValuesUseAllSixtyFourBits() throws Exception {
     store.commitTransaction("a-1=" + Long.MIN_VALUE + " a-1=" + Long.MAX_VALUE);
     assertThat(store.executeTransaction("r-1"))
