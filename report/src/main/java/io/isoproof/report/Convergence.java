@@ -21,7 +21,8 @@ public record Convergence(long keyCount, List<CellScoped<Node>> nodes, List<Stri
       long readKeyCount,
       ClusterSwept.Status status,
       String detail,
-      @Nullable String failure) {}
+      @Nullable String failure,
+      ClusterSwept.@Nullable ReadTimes readTimes) {}
 
   /** Returns empty without {@code sweeps}. */
   static Optional<Convergence> summarizeSweeps(List<ClusterSwept> sweeps) {
@@ -47,6 +48,7 @@ public record Convergence(long keyCount, List<CellScoped<Node>> nodes, List<Stri
         result.readKeyCount(),
         result.status(),
         result.detail(),
-        result.status() == ClusterSwept.Status.FAILED ? result.detail() : null);
+        result.status() == ClusterSwept.Status.FAILED ? result.detail() : null,
+        result.readTimes());
   }
 }

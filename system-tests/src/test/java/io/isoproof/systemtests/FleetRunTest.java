@@ -6,6 +6,8 @@ import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.PortReservation;
 import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.history.digest.DigestRecord;
+import io.isoproof.history.run.RunHistory;
 import io.isoproof.report.html.RunIndex;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.MetricsSample;
@@ -97,8 +99,11 @@ class FleetRunTest {
   }
 
   private TestRun startRun(String name, String... options) throws IOException {
-    String test =
-        """
+    return new TestRun(directory.resolve(name), formatTestFile(), options);
+  }
+
+  private String formatTestFile() {
+    return """
         duration: 1h
         fleet: {coordinators: [%s], credentials: credentials, agents: 4, join-timeout: 3m}
         database: {nodes: 1}
@@ -107,8 +112,43 @@ class FleetRunTest {
         timeouts: {agent: 3s}
         faults: none
         """
-            .formatted(coordinators);
-    return new TestRun(directory.resolve(name), test, options);
+        .formatted(coordinators);
+  }
+
+  @ExtendedTest
+  @Test
+  void readerOnTheNodesMachineSweepsTheOlderKeys() throws Exception {
+    Path runDirectory = directory.resolve("run");
+    ProcessBuilder command =
+        IsoproofProcess.createBuilder(
+            "run",
+            Files.writeString(directory.resolve("run.yaml"), formatTestFile()),
+            "--directory",
+            runDirectory,
+            "--rate=0",
+            "--set=workload.appends-per-key=2");
+    command.environment().put("ISOPROOF_JAVA_OPTIONS", "-Disoproof.minReadCountForReaders=0");
+    try (TestRun run = new TestRun(runDirectory, command)) {
+      run.awaitStatus(
+          "some keys are old enough for digests",
+          status -> status.sample() != null && status.sample().recordedTotal() > 25_000);
+      run.requestStop();
+      run.awaitExit(0);
+
+      assertThat(IsoproofProcess.runCommand(directory, "fetch", runDirectory).exitCode()).isZero();
+      var reader = run.readLog().getWorkerAssignments().getLast();
+      assertThat(reader.agent()).isEqualTo("agent4");
+      try (RunHistory history = RunHistory.open(runDirectory)) {
+        assertThat(history.getControlRecords())
+            .filteredOn(DigestRecord::isDigestRecord)
+            .isNotEmpty()
+            .allMatch(digest -> digest.stream() == reader.streamId());
+      }
+      assertThat(run.readLog().getProcessExits()).isEmpty();
+      var sweep = run.readLog().listSweeps().getFirst();
+      assertThat(sweep.nodes().getFirst().readKeyCount()).isEqualTo(sweep.keyCount());
+      assertThat(sweep.nodes().getFirst().readTimes().requestCount()).isPositive();
+    }
   }
 
   @ExtendedTest

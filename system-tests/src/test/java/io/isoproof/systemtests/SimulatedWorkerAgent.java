@@ -122,6 +122,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
                           List.of(0),
                           List.of(),
                           null,
+                          null,
                           null)));
       default -> phase = WorkerStatus.Phase.IDLE;
     }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreadRanges the ranges of a {@link KeySelection.Older} that are not completely read
  * @param failedKey an unread key whose read failed in a transaction of its own, or null
  * @param error the plugin's last error, if the status is {@link Status#UNANSWERED}
+ * @param timing null if no request was answered
  */
 public record ReadResult(
     Status status,
@@ -24,7 +25,8 @@ public record ReadResult(
     List<Integer> servingNodeIndexes,
     List<Integer> unreadRanges,
     @Nullable Long failedKey,
-    @Nullable String error) {
+    @Nullable String error,
+    @Nullable ReadTiming timing) {
   /** How the read ended. */
   public enum Status {
     /** The node itself answered for every key, through a pinned client. */

@@ -203,8 +203,18 @@ public sealed interface AgentRequest<R> extends Request<R> {
       String name, int index, List<String> addresses, long maxBytes, ClockFault clockFault)
       implements StartProcess {}
 
-  /** Starts a worker process. */
-  record StartWorker(String name, WorkerParameters parameters) implements StartProcess {}
+  /**
+   * Starts a worker process.
+   *
+   * @param isReader whether it only reads one of this agent's nodes for the final sweep, which is
+   *     part of the role {@code node}
+   */
+  record StartWorker(String name, WorkerParameters parameters, boolean isReader)
+      implements StartProcess {
+    public StartWorker(String name, WorkerParameters parameters) {
+      this(name, parameters, false);
+    }
+  }
 
   /**
    * Starts {@code isoproof follow RUN_DIRECTORY} with {@code configuration} as its first input

@@ -177,7 +177,12 @@ public final class AgentService {
     // Any agent takes over the check if no other checker is left.
     if (request instanceof AgentRequest.StartProcess start
         && start.role() != Role.CHECKER
-        && !settings.roles().contains(start.role())) {
+        && !settings
+            .roles()
+            .contains(
+                start instanceof AgentRequest.StartWorker worker && worker.isReader()
+                    ? Role.NODE
+                    : start.role())) {
       throw new IOException(
           "Agent %s allows the roles %s, not %s"
               .formatted(settings.name(), settings.roles(), start.role()));

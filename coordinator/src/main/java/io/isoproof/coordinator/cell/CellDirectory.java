@@ -204,6 +204,7 @@ final class CellDirectory {
         status.agentCount(),
         status.sample(),
         outcome == null ? status.checkerLag() : null,
+        outcome == null ? status.sweep() : null,
         status.faults(),
         status.anomalyTypes(),
         outcome == null ? status.anomalyCounts() : Map.of(),

@@ -12,6 +12,7 @@ import io.isoproof.run.state.CellProgress;
 import io.isoproof.run.state.CheckerLag;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
+import io.isoproof.run.state.SweepProgress;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -67,6 +68,7 @@ final class StatusMerger {
         active.stream().mapToInt(RunStatus::agentCount).sum(),
         streamSamples(all).findAny().isEmpty() ? null : mergeSamples(),
         outcome == null ? mergeCheckerLags() : null,
+        outcome == null ? mergeSweeps(active) : null,
         all.stream().flatMap(status -> status.faults().stream()).toList(),
         all.stream().flatMap(status -> status.anomalyTypes().stream()).distinct().toList(),
         outcome == null ? sumAnomalyCounts(all) : Map.of(),
@@ -74,6 +76,13 @@ final class StatusMerger {
         statusByCell.entrySet().stream()
             .map(entry -> describeCell(entry.getKey(), entry.getValue()))
             .toList());
+  }
+
+  private static @Nullable SweepProgress mergeSweeps(Collection<RunStatus> statuses) {
+    return statuses.stream()
+        .flatMap(status -> Stream.ofNullable(status.sweep()))
+        .reduce(SweepProgress::mergeProgress)
+        .orElse(null);
   }
 
   private static Map<String, Long> sumAnomalyCounts(Collection<RunStatus> statuses) {

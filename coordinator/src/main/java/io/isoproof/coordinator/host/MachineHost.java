@@ -109,6 +109,12 @@ public final class MachineHost implements CoordinatorHost {
     return new FetchedResults(files.directory()).installResults(proofsOnly);
   }
 
+  /** The default number of lists takes about 3 s to reach one machine over a gigabit link. */
+  @Override
+  public long getMinReadCountForReaders() {
+    return Long.getLong("isoproof.minReadCountForReaders", 8_000_000);
+  }
+
   @Override
   public void writeTimeToVerdict(Map<String, Long> millisByPhase) throws IOException {
     files.writeTimeToVerdict(millisByPhase);

@@ -23,6 +23,7 @@ final class RunPhases {
   private final Supervisors supervisors;
   private final PhaseLog phases;
   private final VerdictTimer timer;
+  private @Nullable SweepPhase sweeps;
 
   /** Whether the sweep or the final stop is left to {@code isoproof heal}. */
   private boolean sweepPrevented;
@@ -82,10 +83,11 @@ final class RunPhases {
     if (workloadStarted
         && context.getConfiguration().durability()
         && context.log().canWorkersRecord()) {
-      SweepPhase sweeps = new SweepPhase(context, predecessorLog, supervisors, phases);
-      BooleanSupplier isSweepDue = () -> !sweepPrevented && sweeps.needsRepetition();
+      SweepPhase sweep = new SweepPhase(context, predecessorLog, supervisors, phases);
+      sweeps = sweep;
+      BooleanSupplier isSweepDue = () -> !sweepPrevented && sweep.needsRepetition();
       do {
-        sweepPrevented = sweeps.runSweeps(timer);
+        sweepPrevented = sweep.runSweeps(timer);
         awaitLastHeals(workload, isSweepDue);
       } while (isSweepDue.getAsBoolean());
     } else {
@@ -146,6 +148,7 @@ final class RunPhases {
         context.fleet().listReadyAgents().size(),
         supervisors.sampler().getLastSample(),
         outcome == null ? measureCheckerLag() : null,
+        outcome == null && sweeps != null ? sweeps.findProgress().orElse(null) : null,
         supervisors.faults().getFaultLog().listOpenFaults(),
         supervisors.checker().listAnomalyTypes(),
         outcome == null ? supervisors.checker().getAnomalyCounts() : Map.of(),

@@ -4,12 +4,13 @@ import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.coordinator.sweep.ClusterSweep;
-import io.isoproof.coordinator.sweep.ClusterSweep.State;
 import io.isoproof.coordinator.sweep.SweepPlan;
+import io.isoproof.coordinator.sweep.SweepState;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.state.SweepProgress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,19 +51,30 @@ final class SweepPhase {
    */
   boolean runSweeps(VerdictTimer timer) {
     if (phases.getPhase() == RunPhase.SEALING
-        && !sweeps.stream().allMatch(sweep -> sweep.hasReached(State.DONE))) {
+        && !sweeps.stream().allMatch(sweep -> sweep.hasReached(SweepState.DONE))) {
       phases.setPhase(RunPhase.HEALING);
     }
-    awaitState(State.MARKER);
+    awaitState(SweepState.MARKER);
     timer.endPhase("heal");
-    awaitState(State.READ);
+    awaitState(SweepState.READ);
     timer.endPhase("settle");
-    context.printMessage("the final sweep took " + Quantities.formatMillis(awaitState(State.LIST)));
+    context.printMessage(
+        "the final sweep took " + Quantities.formatMillis(awaitState(SweepState.LIST)));
     timer.endPhase("sweep");
     context.printMessage(
-        "the search for missing appends took " + Quantities.formatMillis(awaitState(State.DONE)));
+        "the search for missing appends took "
+            + Quantities.formatMillis(awaitState(SweepState.DONE)));
     timer.endPhase("rereads");
     return sweeps.stream().anyMatch(ClusterSweep::wasPrevented);
+  }
+
+  /** Returns the progress of the clusters' reads, if one of them is reading. */
+  Optional<SweepProgress> findProgress() {
+    return sweeps.stream().allMatch(sweep -> sweep.hasReached(SweepState.LIST))
+        ? Optional.empty()
+        : sweeps.stream()
+            .flatMap(sweep -> sweep.findProgress().stream())
+            .reduce(SweepProgress::mergeProgress);
   }
 
   /** Returns whether an exemption has ended since {@link #runSweeps}, which may be called again. */
@@ -74,7 +86,7 @@ final class SweepPhase {
    * Advances every cluster until the slowest has reached {@code state}, and returns the
    * milliseconds.
    */
-  private long awaitState(State state) {
+  private long awaitState(SweepState state) {
     long startMillis = context.getClockMillis();
     context
         .loop()
@@ -84,7 +96,9 @@ final class SweepPhase {
               plan.sendRequests();
               if (sweeps.stream()
                   .anyMatch(
-                      sweep -> sweep.hasReached(State.READ) && !sweep.hasReached(State.DONE))) {
+                      sweep ->
+                          sweep.hasReached(SweepState.READ)
+                              && !sweep.hasReached(SweepState.DONE))) {
                 phases.enterPhase(RunPhase.SWEEPING);
               }
               return sweeps.stream().allMatch(sweep -> sweep.hasReached(state));

@@ -69,6 +69,12 @@ public interface CoordinatorHost {
     return 10_000;
   }
 
+  /**
+   * Returns from how many key reads for each worker process the final sweep starts a reader beside
+   * each node.
+   */
+  long getMinReadCountForReaders();
+
   void printMessage(String message);
 
   /** Passes {@code status} to the coordinator's supervisor, which stores it. */

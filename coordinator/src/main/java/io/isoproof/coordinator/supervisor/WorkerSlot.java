@@ -39,6 +39,9 @@ public final class WorkerSlot {
   /** An idle JVM uses less than this percentage of a core, and one that starts uses more. */
   private static final int MIN_STARTING_CPU_PERCENT = 1;
 
+  /** Keeps four cores busy, although each request waits for the node. */
+  private static final int MAX_READER_SESSION_COUNT = 8;
+
   private final RunContext context;
   private final int index;
   private final String name;
@@ -46,6 +49,7 @@ public final class WorkerSlot {
   private final int workerCount;
   private final double targetRate;
   private final ClusterShare clusterShare;
+  private final boolean isReader;
   private final Throttle restartThrottle;
   private final Throttle resendThrottle;
   private final Set<String> formerHosts = new HashSet<>();
@@ -71,6 +75,7 @@ public final class WorkerSlot {
   private int startTimeoutCount;
 
   private long progressMillis;
+  private long sweptKeyCount;
 
   /** When the process last recorded, or had a known reason not to. */
   private long recordingMillis;
@@ -99,19 +104,63 @@ public final class WorkerSlot {
   /** The time at which the target rate would have reached this slot's transaction count. */
   private double scheduleMillis;
 
-  WorkerSlot(RunContext context, int index, String name) {
+  private WorkerSlot(
+      RunContext context,
+      int index,
+      String name,
+      int firstWorkerIndex,
+      int workerCount,
+      ClusterShare clusterShare,
+      boolean isReader) {
     this.context = context;
     restartThrottle = context.createThrottle(RunContext.RESTART_INTERVAL);
     resendThrottle = context.createThrottle(Duration.ofSeconds(2));
     silenceStartMillis = context.getClockMillis();
     this.index = index;
     this.name = name;
-    clusterShare = context.getConfiguration().computeClusterShare(index);
+    this.firstWorkerIndex = firstWorkerIndex;
+    this.workerCount = workerCount;
+    this.clusterShare = clusterShare;
+    this.isReader = isReader;
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
-    firstWorkerIndex = (int) ((long) workload.workerCount() * index / workload.processCount());
-    int endWorkerIndex = (int) (workload.workerCount() * (index + 1L) / workload.processCount());
-    workerCount = endWorkerIndex - firstWorkerIndex;
     targetRate = workload.rate() * workerCount / workload.workerCount();
+  }
+
+  static WorkerSlot createWorker(RunContext context, int index, String name) {
+    TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
+    int firstIndex = (int) ((long) workload.workerCount() * index / workload.processCount());
+    int endIndex = (int) (workload.workerCount() * (index + 1L) / workload.processCount());
+    ClusterShare share = context.getConfiguration().computeClusterShare(index);
+    return new WorkerSlot(context, index, name, firstIndex, endIndex - firstIndex, share, false);
+  }
+
+  /** Creates one of the {@link NodeReaders}. It opens no more clients than its node had workers. */
+  static WorkerSlot createReader(
+      RunContext context, int index, String nodeName, int clusterIndex, int nodeCount) {
+    ClusterShare cluster =
+        ClusterShare.divideWorkers(
+            context.getConfiguration().workload().workerCount(),
+            clusterIndex,
+            context.countClusters());
+    int firstIndex = cluster.firstWorkerIndex();
+    int sessionCount = Math.clamp(cluster.workerCount() / nodeCount, 1, MAX_READER_SESSION_COUNT);
+    ClusterShare share =
+        new ClusterShare(clusterIndex, cluster.clusterCount(), firstIndex, sessionCount);
+    return new WorkerSlot(
+        context, index, "reader-" + nodeName, firstIndex, sessionCount, share, true);
+  }
+
+  boolean isReader() {
+    return isReader;
+  }
+
+  boolean isAwaitingFirstStatus() {
+    return isStarting;
+  }
+
+  /** Returns the keys that its processes have read for the sweep since they first reported. */
+  public long getSweptKeyCount() {
+    return sweptKeyCount;
   }
 
   int getIndex() {
@@ -227,7 +276,7 @@ public final class WorkerSlot {
   private AgentRequest.StartWorker createStartRequest() {
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
     // A partition of workers drops packets to the recorders, and a relay would bypass it.
-    boolean usesRelays = !context.getConfiguration().faults().partitionsWorkers();
+    boolean usesRelays = !isReader && !context.getConfiguration().faults().partitionsWorkers();
     return new AgentRequest.StartWorker(
         name,
         new WorkerParameters(
@@ -241,7 +290,8 @@ public final class WorkerSlot {
             context.getConfiguration().seed(),
             workload.options(),
             context.getConfiguration().recording().getClockFault(name),
-            clusterShare));
+            clusterShare),
+        isReader);
   }
 
   /** Applies {@code newStatus}, which may be old if it arrives before {@code backlogEndMillis}. */
@@ -261,6 +311,7 @@ public final class WorkerSlot {
             > status.okCount() + status.sweptKeyCount()) {
       progressMillis = statusMillis;
     }
+    sweptKeyCount += status == null ? 0 : newStatus.sweptKeyCount() - status.sweptKeyCount();
     if (status != null && newStatus.appendOkCount() > status.appendOkCount()) {
       commitMillis = statusMillis;
       movedSinceCommit = false;

@@ -48,6 +48,7 @@ public final class WorkerSupervisor {
   private final WorkloadMetrics metrics;
   private final List<WorkerSlot> processes = new ArrayList<>();
   private final NavigableMap<Integer, WorkerSlot> processesByStream = new TreeMap<>();
+  private final NodeReaders readers;
   private final WorkerAgents agents;
   private final ReportBacklogs backlogs;
   private Mode mode;
@@ -79,10 +80,12 @@ public final class WorkerSupervisor {
     driverTimeoutMillis = context.getTimeouts().startup().toMillis();
     mode = context.log().canWorkersRecord() ? Mode.WAITING : Mode.CLOSED;
     for (String name : context.getConfiguration().listProcessNames(TargetRole.WORKER)) {
-      processes.add(new WorkerSlot(context, processes.size(), name));
+      processes.add(WorkerSlot.createWorker(context, processes.size(), name));
     }
+    readers = new NodeReaders(context, this::startReader);
+    List<WorkerSlot> slots = listAllSlots();
     for (WorkerAssigned assignment : loggedAssignments) {
-      WorkerSlot process = processes.get(assignment.processIndex());
+      WorkerSlot process = slots.get(assignment.processIndex());
       metrics.addInheritedStream(process.getStreamId(), assignment.previousRecordedCount());
       metrics.addInheritedStream(assignment.streamId(), 0);
       process.inheritAssignment(assignment);
@@ -90,6 +93,14 @@ public final class WorkerSupervisor {
     }
     context.fleet().addReportListener(this::processReport);
     context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::startMissingProcesses);
+  }
+
+  private List<WorkerSlot> listAllSlots() {
+    return Stream.concat(processes.stream(), readers.listSlots().stream()).toList();
+  }
+
+  public NodeReaders getReaders() {
+    return readers;
   }
 
   List<WorkerSlot> getProcesses() {
@@ -203,7 +214,7 @@ public final class WorkerSupervisor {
 
   public void stopProcesses() {
     mode = Mode.CLOSED;
-    processes.forEach(process -> process.stopProcess(STOP_TIMEOUT));
+    listAllSlots().forEach(process -> process.stopProcess(STOP_TIMEOUT));
   }
 
   /**
@@ -377,6 +388,12 @@ public final class WorkerSupervisor {
     }
   }
 
+  private void startReader(WorkerSlot reader, String agent) {
+    if (mode == Mode.STOPPED) {
+      startProcess(reader, agent);
+    }
+  }
+
   private void startProcess(WorkerSlot process, String agent) {
     int streamId = processesByStream.isEmpty() ? 0 : processesByStream.lastKey() + 1;
     processesByStream.put(streamId, process);
@@ -436,7 +453,7 @@ public final class WorkerSupervisor {
   }
 
   private void enforceMode(WorkerSlot process, WorkerStatus.Phase phase) {
-    if (!isClusterStarted(process)) {
+    if (process.isReader() || !isClusterStarted(process)) {
       process.resetLag();
     } else if (mode == Mode.INVOKING && process.ignoresStart()) {
       process.stopProcess(STOP_TIMEOUT);

@@ -40,17 +40,10 @@ final class KeyListing {
   private boolean hasNewPage;
   private @Nullable Long nextKey;
 
+  /** Requests the first page. */
   KeyListing(SweepPlan plan, int clusterIndex) {
     this.plan = plan;
     this.clusterIndex = clusterIndex;
-  }
-
-  /** Forgets all pages, and requests the first. */
-  void startListing() {
-    pageHashes.clear();
-    confirmationsByKey.clear();
-    confirmingValues.clear();
-    listingCount = 0;
     requestFirstPage();
   }
 

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.sweep;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import io.isoproof.coordinator.supervisor.WorkerSlot;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
@@ -12,9 +13,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The (node, keys) reads that one cluster has yet to answer completely. They are sent in passes,
@@ -35,6 +38,9 @@ final class PendingReads {
 
   /** The keys of each share that {@link SweptNode#readKeyCount} includes. A share can repeat. */
   private final Map<NodeRead, Long> recentKeyCounts = new HashMap<>();
+
+  /** Whatever a reader leaves unread goes to the cluster's processes. */
+  private boolean isFirstPass;
 
   private LengthValidator validator = (_, _, _, _) -> true;
 
@@ -76,6 +82,7 @@ final class PendingReads {
     }
     recentKeyCounts.clear();
     validator = newValidator;
+    isFirstPass = true;
   }
 
   private void addRanges(SweptNode node, List<Integer> ranges) {
@@ -123,7 +130,10 @@ final class PendingReads {
                 ? new NodeRead(read.nodeIndex(), new KeySelection.Listed(keys, ignoredValues))
                 : read);
     for (NodeRead read : reads) {
-      if (read.keys() instanceof KeySelection.Older older) {
+      Optional<WorkerSlot> reader = findReader(read);
+      if (reader.isPresent()) {
+        addTask(List.of(read), reader.get());
+      } else if (read.keys() instanceof KeySelection.Older older) {
         // One task reads a range on all nodes, so its digest is sent only once.
         older.ranges().stream()
             .collect(groupingBy(range -> plan.getRangeIndex(range) % readsByTask.size()))
@@ -136,8 +146,17 @@ final class PendingReads {
         readsByTask.get(otherReadCount++ % readsByTask.size()).add(read);
       }
     }
-    readsByTask.stream().filter(taskReads -> !taskReads.isEmpty()).forEach(this::addTask);
+    readsByTask.stream()
+        .filter(taskReads -> !taskReads.isEmpty())
+        .forEach(taskReads -> addTask(taskReads, null));
     reads.clear();
+    isFirstPass = false;
+  }
+
+  private Optional<WorkerSlot> findReader(NodeRead read) {
+    return isFirstPass && read.keys() instanceof KeySelection.Older
+        ? tasks.findAvailableReader(nodes.get(read.nodeIndex()))
+        : Optional.empty();
   }
 
   private void assignSharedRanges() {
@@ -157,7 +176,7 @@ final class PendingReads {
     sharedRanges.clear();
   }
 
-  private void addTask(List<NodeRead> taskReads) {
+  private void addTask(List<NodeRead> taskReads, @Nullable WorkerSlot reader) {
     Set<Integer> ranges = new HashSet<>();
     for (NodeRead read : taskReads) {
       if (read.keys() instanceof KeySelection.Older older) {
@@ -173,6 +192,7 @@ final class PendingReads {
             .filter(tasks::hasProcessOutside)
             .flatMap(List::stream)
             .collect(toSet()),
+        reader,
         (result, origin) -> {
           for (int index = 0; index < taskReads.size(); index++) {
             recordResult(taskReads.get(index), result.reads().get(index), origin.host());
@@ -183,6 +203,9 @@ final class PendingReads {
   private void recordResult(NodeRead read, ReadResult result, String host) {
     SweptNode node = nodes.get(read.nodeIndex());
     boolean isAnswered = node.recordAnswer(result, host);
+    if (!(read.keys() instanceof KeySelection.Listed)) {
+      node.recordTiming(result.timing());
+    }
     long ownKeyCount = result.keyCount() - result.routedKeyCount();
     node.hasAnsweredKey |= result.keyCount() > 0 && !(read.keys() instanceof KeySelection.Marker);
     switch (read.keys()) {

@@ -10,6 +10,7 @@ import io.isoproof.coordinator.supervisor.CheckerMessage.ListIncompleteKeys;
 import io.isoproof.coordinator.supervisor.CheckerSupervisor;
 import io.isoproof.coordinator.supervisor.RecorderSupervisor;
 import io.isoproof.coordinator.supervisor.Supervisors;
+import io.isoproof.coordinator.supervisor.WorkerSupervisor;
 import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.run.config.TestConfiguration;
@@ -40,6 +41,7 @@ public final class SweepPlan {
   private final RunContext context;
   private final CheckerSupervisor checker;
   private final RecorderSupervisor recorders;
+  private final WorkerSupervisor workers;
   private final Map<String, Throttle> throttleByFormat = new HashMap<>();
   private Map<Integer, Long> firstKeyByCluster = new TreeMap<>();
   private CompletableFuture<Optional<CheckerMessage>> nextListing = new CompletableFuture<>();
@@ -58,6 +60,7 @@ public final class SweepPlan {
     this.context = context;
     checker = supervisors.checker();
     recorders = supervisors.recorders();
+    workers = supervisors.workers();
     TestConfiguration.WorkloadSection workload = context.getConfiguration().workload();
     keyLayout =
         new KeyLayout(workload.options(), workload.workerCount(), 0, context.countClusters());
@@ -79,7 +82,25 @@ public final class SweepPlan {
     return digests != null && digests.isDone();
   }
 
+  boolean isReaderStarting(SweptNode node) {
+    return workers.getReaders().isStarting(node.name);
+  }
+
+  /** Readers start while the database settles. On one machine, no list crosses a network. */
+  private void startReadersIfLarge(InvocationCounts counts) {
+    long readCount = keyLayout.countKeys(counts) * context.getPlacement().nodes().size();
+    int processCount = context.getConfiguration().workload().processCount();
+    if (context.host().getManifest().usesFleet()
+        && context.getConfiguration().database().managesNodes()
+        && readsOlderKeysOnEveryNode()
+        && readCount / processCount >= context.host().getMinReadCountForReaders()) {
+      context.printMessage("starting a reader beside each node");
+      workers.getReaders().startReaders();
+    }
+  }
+
   private void chooseOlderKeys(InvocationCounts counts) {
+    startReadersIfLarge(counts);
     retiredCounts =
         keyLayout.rewindCounts(
             counts,

@@ -6,6 +6,7 @@ import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.ClusterSwept.NodeResult;
 import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.workload.ReadResult;
+import io.isoproof.workload.ReadTiming;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,6 +76,7 @@ final class SweptNode {
   private long silenceSampleMillis;
   private String lastError = "";
   private @Nullable Long failedKey;
+  private @Nullable NodeReadTimes readTimes;
 
   SweptNode(RunContext context, NodeSupervisor supervisor, int index, String name) {
     this.context = context;
@@ -132,6 +134,18 @@ final class SweptNode {
   /** Lets rereads clear the lag again, because every page is about to be listed anew. */
   void restartPages() {
     lagFinal = false;
+  }
+
+  /** Forgets the count and the times of earlier reads, because every key is about to be read. */
+  void startReads() {
+    readKeyCount = 0;
+    readTimes = new NodeReadTimes(context.getClockMillis());
+  }
+
+  void recordTiming(@Nullable ReadTiming timing) {
+    if (readTimes != null && timing != null) {
+      readTimes.addTiming(timing, context.getClockMillis());
+    }
   }
 
   boolean pollReadiness() {
@@ -313,7 +327,11 @@ final class SweptNode {
   NodeResult createResult(long keyCount) {
     String prefix = isImpairedByStuckFault() ? "has a stuck fault, and " : "";
     return new NodeResult(
-        name, Math.min(keyCount, readKeyCount), getLoggedStatus(), prefix + describeStatus());
+        name,
+        Math.min(keyCount, readKeyCount),
+        getLoggedStatus(),
+        prefix + describeStatus(),
+        readTimes == null ? null : readTimes.summarizeTimes());
   }
 
   private String describeStatus() {

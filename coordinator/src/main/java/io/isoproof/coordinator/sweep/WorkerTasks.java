@@ -2,6 +2,7 @@ package io.isoproof.coordinator.sweep;
 
 import io.isoproof.coordinator.fleet.Throttle;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.coordinator.supervisor.NodeReaders;
 import io.isoproof.coordinator.supervisor.WorkerSlot;
 import io.isoproof.coordinator.supervisor.WorkerSupervisor;
 import io.isoproof.workload.TaskResult;
@@ -14,6 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs tasks on the worker processes of one cluster, one at a time on each. A task also goes to
@@ -28,6 +31,7 @@ final class WorkerTasks {
   private final RunContext context;
   private final WorkerSupervisor workers;
   private final List<WorkerSlot> processes;
+  private final NodeReaders readers;
   private final long moveDelayMillis;
   private final Throttle moveThrottle;
   private final List<Task> tasks = new ArrayList<>();
@@ -42,6 +46,7 @@ final class WorkerTasks {
       long id,
       WorkerRequest request,
       Set<String> avoidedHosts,
+      @Nullable WorkerSlot reader,
       BiConsumer<TaskResult, Origin> listener,
       List<Assignment> assignments,
       Set<Integer> streamIds) {}
@@ -59,6 +64,7 @@ final class WorkerTasks {
     this.context = context;
     this.workers = workers;
     processes = workers.listClusterProcesses(clusterIndex);
+    readers = workers.getReaders();
     moveDelayMillis =
         Math.min(MAX_MOVE_DELAY_MILLIS, context.getTimeouts().recovery().toMillis() / 3);
     moveThrottle = context.createThrottle(Duration.ofMillis(moveDelayMillis));
@@ -85,6 +91,18 @@ final class WorkerTasks {
         .allMatch(WorkerSlot::isIdle);
   }
 
+  Optional<WorkerSlot> findAvailableReader(SweptNode node) {
+    return readers.findAvailableReader(node.name);
+  }
+
+  /** Returns how many keys the cluster's processes and the readers of {@code nodes} have read. */
+  long countSweptKeys(List<SweptNode> nodes) {
+    return Stream.concat(
+            processes.stream(), nodes.stream().map(node -> readers.getReader(node.name)))
+        .mapToLong(WorkerSlot::getSweptKeyCount)
+        .sum();
+  }
+
   boolean hasTasks() {
     return !tasks.isEmpty();
   }
@@ -99,12 +117,22 @@ final class WorkerTasks {
       LongFunction<WorkerRequest> requestFactory,
       Set<String> avoidedHosts,
       BiConsumer<TaskResult, Origin> listener) {
+    addTask(requestFactory, avoidedHosts, null, listener);
+  }
+
+  /** As {@link #addTask}, but the task goes first to {@code reader}, unless that is null. */
+  void addTask(
+      LongFunction<WorkerRequest> requestFactory,
+      Set<String> avoidedHosts,
+      @Nullable WorkerSlot reader,
+      BiConsumer<TaskResult, Origin> listener) {
     long id = context.log().allocateRequestId();
     tasks.add(
         new Task(
             id,
             requestFactory.apply(id),
             avoidedHosts,
+            reader,
             listener,
             new ArrayList<>(),
             new HashSet<>()));
@@ -192,6 +220,10 @@ final class WorkerTasks {
   }
 
   private void assignTask(Task task) {
+    if (task.reader() != null && task.assignments().isEmpty()) {
+      task.assignments().add(new Assignment(task.reader(), context.getClockMillis()));
+      return;
+    }
     int stalledCount = 0;
     for (Assignment assignment : task.assignments()) {
       if (assignment.process().isAvailable()) {

@@ -133,6 +133,7 @@ class CellSummaryTest {
         10,
         sample,
         lag,
+        null,
         List.of(),
         anomalyTypes,
         anomalyTypes.stream().collect(Collectors.toMap(type -> type, _ -> 700L)),

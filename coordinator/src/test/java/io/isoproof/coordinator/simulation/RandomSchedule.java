@@ -23,7 +23,10 @@ final class RandomSchedule implements AutoCloseable {
     VARIED,
 
     /** Also rotating shapes, wrappers, hidden exit codes and killed monitors. */
-    ALL
+    ALL,
+
+    /** Also a reader beside each node. */
+    WITH_READERS
   }
 
   static final String SKIP_LIMIT_LABEL = "a skip after the time limit";
@@ -35,17 +38,19 @@ final class RandomSchedule implements AutoCloseable {
 
   private final long seed;
   private final boolean hasAllDimensions;
+  private final boolean usesReaders;
   private final int clusterCount;
   private final ScheduleVariation variation;
   private final SimulatedFleet fleet;
 
   RandomSchedule(long seed) {
-    this(seed, Dimensions.ALL);
+    this(seed, Dimensions.WITH_READERS);
   }
 
   RandomSchedule(long seed, Dimensions dimensions) {
     this.seed = seed;
-    hasAllDimensions = dimensions == Dimensions.ALL;
+    hasAllDimensions = dimensions.compareTo(Dimensions.ALL) >= 0;
+    usesReaders = dimensions == Dimensions.WITH_READERS && seed % 4 == 1;
     simulator = new Simulator(seed);
     variation =
         dimensions != Dimensions.BASIC
@@ -91,6 +96,7 @@ final class RandomSchedule implements AutoCloseable {
     SimulatedRun run =
         new RandomTest(simulator, fleet, clusterCount, variation)
             .startRun(seed, /* rotatesShapes= */ hasAllDimensions && seed % 3 == 0);
+    run.usesReaders = usesReaders;
     FailureInjector injector = new FailureInjector(run);
     failureScheduler.accept(run, injector);
     if (hasAllDimensions && simulator.supervisionRandom.nextDouble() < 0.04) {

@@ -156,6 +156,11 @@ final class SimulatedCoordinator extends SimulatedProcess
   }
 
   @Override
+  public long getMinReadCountForReaders() {
+    return run.usesReaders ? 0 : Long.MAX_VALUE;
+  }
+
+  @Override
   public boolean isFinishRequested() {
     return directory.finishRequested;
   }

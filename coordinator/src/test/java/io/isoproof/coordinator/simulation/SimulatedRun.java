@@ -90,6 +90,9 @@ final class SimulatedRun {
   /** About how many retired keys the sweep records as lists, without digests. */
   int recentKeyCount = SimulatedWorker.MAX_KEY_COUNT;
 
+  /** Whether the sweep counts as large enough for a reader beside each node. */
+  boolean usesReaders;
+
   /** How many incomplete keys of a cluster a checker lists at once. */
   int pageKeyCount = SimulatedWorker.MAX_KEY_COUNT;
 

@@ -50,7 +50,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     List<Long> keys = listKeys(read.keys());
     if (keys.isEmpty()) {
       return new ReadResult(
-          ReadResult.Status.ANSWERED, 0, 0, List.of(), List.of(), List.of(), null, null);
+          ReadResult.Status.ANSWERED, 0, 0, List.of(), List.of(), List.of(), null, null, null);
     }
     boolean joinsCycles = !worker.database.pinsReads && read.keys() instanceof KeySelection.Recent;
     List<Long> failedKeys =
@@ -88,7 +88,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
               ? ReadResult.Status.ANSWERED
               : ReadResult.Status.ROUTED;
       return new ReadResult(
-          status, keys.size(), routedCount, lengths, servingIndexes, List.of(), null, null);
+          status, keys.size(), routedCount, lengths, servingIndexes, List.of(), null, null, null);
     }
     return new ReadResult(
         ReadResult.Status.UNANSWERED,
@@ -98,7 +98,8 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
         servingIndexes,
         read.keys() instanceof KeySelection.Older older ? older.ranges() : List.of(),
         failedKeys.isEmpty() ? null : failedKeys.getFirst(),
-        "timed out");
+        "timed out",
+        null);
   }
 
   /** Records each expected digest that {@code reply} matches, and returns the other reads. */

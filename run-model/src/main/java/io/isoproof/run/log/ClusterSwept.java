@@ -1,5 +1,6 @@
 package io.isoproof.run.log;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.isoproof.run.schedule.Keywords;
 import java.util.List;
@@ -42,8 +43,27 @@ public record ClusterSwept(
    *
    * @param readKeyCount the number of keys for which the node itself answered
    * @param detail a predicate for the node's name that explains {@code status}
+   * @param readTimes null if the node answered no read, and in logs of earlier releases
    */
-  public record NodeResult(String node, long readKeyCount, Status status, String detail) {}
+  public record NodeResult(
+      String node, long readKeyCount, Status status, String detail, @Nullable ReadTimes readTimes) {
+    public NodeResult(String node, long readKeyCount, Status status, String detail) {
+      this(node, readKeyCount, status, detail, null);
+    }
+  }
+
+  /**
+   * How long the read of every key took on one node, without the rereads.
+   *
+   * @param endMillis the time from the start of the cluster's reads to this node's last answer
+   * @param medianMicros the median latency of its {@code requestCount} answered requests
+   * @param tailMicros their 99th percentile
+   */
+  public record ReadTimes(
+      long endMillis,
+      long requestCount,
+      @JsonProperty("p50-micros") long medianMicros,
+      @JsonProperty("p99-micros") long tailMicros) {}
 
   /** Returns this result with each stuck node exempt if {@code isExempt}, and else not checked. */
   ClusterSwept resolveStuckNodes(Predicate<String> isExempt) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param elapsedMillis the time since the workload started, of {@code durationMillis}
  * @param checkerLag null before the workload and after the verdict
+ * @param sweep null unless the final sweep is reading
  * @param faults the faults that are intended, applied or stuck
  * @param anomalyTypes the types that the live checker has proven so far
  * @param anomalyCounts by type, how many of those it has counted. Empty after the verdict, when
@@ -38,6 +39,7 @@ public record RunStatus(
     int agentCount,
     @Nullable MetricsSample sample,
     @Nullable CheckerLag checkerLag,
+    @Nullable SweepProgress sweep,
     List<FaultRecord> faults,
     List<String> anomalyTypes,
     Map<String, Long> anomalyCounts,
@@ -73,6 +75,7 @@ public record RunStatus(
         agentCount,
         sample,
         checkerLag,
+        null,
         faults,
         anomalyTypes,
         Map.of(),
@@ -156,6 +159,9 @@ public record RunStatus(
         phase == RunPhase.RUNNING
             ? "%d/%d s".formatted(elapsedMillis / 1000, durationMillis / 1000)
             : phase.toString());
+    if (sweep != null) {
+      line.add(sweep.formatProgress());
+    }
     if (sample != null && phase != RunPhase.SEALING && phase != RunPhase.CHECKING) {
       long transactionCount = sample.countTransactions();
       line.add(

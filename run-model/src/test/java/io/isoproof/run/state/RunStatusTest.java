@@ -37,6 +37,15 @@ class RunStatusTest {
   }
 
   @Test
+  void sweepShowsTheFractionDoneAndTheTimeLeft() {
+    SweepProgress first = new SweepProgress(30_000, 40_000, 1_500);
+
+    assertThat(first.mergeProgress(new SweepProgress(0, 80_000, 0)).formatProgress())
+        .isEqualTo("25% of 120,000 reads, 5 s left");
+    assertThat(new SweepProgress(0, 9, 0).formatProgress()).isEqualTo("0% of 9 reads");
+  }
+
+  @Test
   void progressOmitsWhatAnIntervalWithoutTransactionsCannotMeasure() {
     assertThat(createStatus(0, Latency.UNMEASURED).formatProgress())
         .isEqualTo("5/30 s | 0 txn/s | 900 recorded");

@@ -209,7 +209,8 @@ final class NodeReader {
     List<MicroOperation> reads =
         TransactionGenerator.createReads(
             open.keys.subList(open.readCount, open.readCount + keyCount));
-    attempt = new Attempt(keyCount, System.nanoTime());
+    long startNanos = System.nanoTime();
+    attempt = new Attempt(keyCount, startNanos);
     Optional<Node> answeringNode =
         open.digest != null && open.digest.isOpen()
             ? session.tryReadInto(open.digest, reads)
@@ -223,7 +224,7 @@ final class NodeReader {
     maxKeyCount =
         Math.clamp((long) keyCount + Math.ceilDiv(keyCount, 8), maxKeyCount, keyCountLimit);
     open.readCount += keyCount;
-    open.progress.addReads(answeringNode.get().index(), session.isPinned(), reads);
+    open.progress.addReads(answeringNode.get().index(), session.isPinned(), reads, startNanos);
     target.recordSuccess();
     context.metrics.countSweptKeys(keyCount);
   }

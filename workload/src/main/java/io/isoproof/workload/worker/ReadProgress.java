@@ -1,9 +1,11 @@
 package io.isoproof.workload.worker;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.workload.Histograms;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
+import io.isoproof.workload.ReadTiming;
 import io.isoproof.workload.TaskResult;
 import io.isoproof.workload.worker.KeyChunks.Chunk;
 import java.util.HashMap;
@@ -13,6 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** The remaining chunks of one {@link NodeRead}, and what the others returned. Thread-safe. */
@@ -25,6 +29,8 @@ final class ReadProgress {
 
   private final Map<Long, Integer> listLengths = new HashMap<>();
   private final Map<Long, Integer> servingNodeIndexes = new HashMap<>();
+  private final Histogram latencies = new Histogram(Histograms.SIGNIFICANT_DIGITS);
+  private long lastAnswerNanos;
   private long keyCount;
   private long routedKeyCount;
   private boolean hasUnpinnedRead;
@@ -53,7 +59,10 @@ final class ReadProgress {
     return unstartedChunks.hasNext() ? unstartedChunks.next() : null;
   }
 
-  synchronized void addReads(int answeringNodeIndex, boolean isPinned, List<MicroOperation> reads) {
+  synchronized void addReads(
+      int answeringNodeIndex, boolean isPinned, List<MicroOperation> reads, long startNanos) {
+    lastAnswerNanos = System.nanoTime();
+    latencies.recordValue(OperationLog.toMicros(lastAnswerNanos - startNanos));
     hasUnpinnedRead |= !isPinned;
     keyCount += reads.size();
     routedKeyCount += answeringNodeIndex == read.nodeIndex() ? 0 : reads.size();
@@ -91,6 +100,11 @@ final class ReadProgress {
             .toList(),
         List.copyOf(unreadRanges),
         failedKey,
-        isComplete ? null : lastError);
+        isComplete ? null : lastError,
+        keyCount == 0
+            ? null
+            : new ReadTiming(
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastAnswerNanos),
+                Histograms.encodeHistogram(latencies)));
   }
 }
