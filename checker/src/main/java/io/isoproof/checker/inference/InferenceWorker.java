@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.inference.rules.RegularKeyAnalyzer;
 import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.graph.DistantEdgeBuffer;
 import io.isoproof.checker.graph.EdgeBuffer;
@@ -37,6 +38,7 @@ final class InferenceWorker {
   final ElementRecorder recorder;
   final DependencyResolver resolver;
   final GroupAnalyzer analyzer;
+  final RegularKeyAnalyzer regularAnalyzer;
   final KeyArchive archive;
   final KeyFinisher finisher;
   final PageBuilder pageBuilder;
@@ -64,7 +66,7 @@ final class InferenceWorker {
         new ElementRecorder(
             context, counter, resolver, new DivergentReads(bulkPool, context.graph()));
     analyzer = new GroupAnalyzer(context.findings(), counter, recorder, resolver);
-
+    regularAnalyzer = new RegularKeyAnalyzer(context.graph(), edges, recorder);
     sweepEdges =
         new DistantEdgeBuffer(
             context.graph(), edges, pageBuilder, context.settings().minDistantEdgeCount());

@@ -13,7 +13,6 @@ import io.isoproof.checker.inference.grouping.KeyOrderedGroups;
 import io.isoproof.checker.inference.key.ActiveKeys;
 import io.isoproof.checker.inference.key.ElementAllocator;
 import io.isoproof.checker.inference.key.KeyState;
-import io.isoproof.checker.inference.rules.GroupAnalyzer;
 import io.isoproof.checker.inference.rules.InferenceContext;
 import io.isoproof.checker.storage.NativeMemory;
 import io.isoproof.checker.storage.OffHeapLongMap;
@@ -80,6 +79,7 @@ final class KeyPartition {
       archiveKey(state, false, archive);
     }
     groups.releaseBlocks();
+    worker.regularAnalyzer.releaseBlocks();
     for (KeyState state : activeKeys.selectExcessStates()) {
       archiveKey(state, state.restoredRank > 0, archive);
     }
@@ -260,8 +260,7 @@ final class KeyPartition {
     groups.prefetchGroups(groups.getFirstGroup(from), groups.getFirstGroup(to));
     prefetchKeys(groups, from, to, worker.prefetcher);
     for (int keyIndex = from; keyIndex < to; keyIndex++) {
-      analyzeKey(
-          groups, keyIndex, prefetchedStates[keyIndex - from], worker.analyzer, worker.archive);
+      analyzeKey(groups, keyIndex, prefetchedStates[keyIndex - from], worker);
     }
   }
 
@@ -269,8 +268,8 @@ final class KeyPartition {
       KeyOrderedGroups groups,
       int keyIndex,
       @Nullable KeyState state,
-      GroupAnalyzer analyzer,
-      KeyArchive archive) {
+      InferenceWorker worker) {
+    KeyArchive archive = worker.archive;
     int group = groups.getFirstGroup(keyIndex);
     int endGroup = groups.getFirstGroup(keyIndex + 1);
     while (state == null) {
@@ -279,7 +278,9 @@ final class KeyPartition {
         return;
       }
     }
-    analyzer.analyzeGroups(state, groups, group, endGroup);
+    if (!worker.regularAnalyzer.tryAnalyzeGroups(state, groups, group, endGroup)) {
+      worker.analyzer.analyzeGroups(state, groups, group, endGroup);
+    }
     activeKeys.recordUse(state);
     if (!ActiveKeys.canArchive(state)) {
       return;

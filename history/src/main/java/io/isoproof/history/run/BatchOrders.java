@@ -1,6 +1,5 @@
 package io.isoproof.history.run;
 
-import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
@@ -14,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,15 +31,15 @@ final class BatchOrders implements AutoCloseable {
   }
 
   /**
-   * Saves the order of {@code segment}, and returns a function that gives that order to another
+   * Saves the order of the segment that {@code decoder} has just decoded, and returns a function that gives that order to another
    * segment with the same ranges. The function throws {@link UncheckedIOException} if the order
    * could not be stored or read.
-   *
-   * @throws HistoryFormatException if {@code segment} is corrupt
    */
-  UnaryOperator<Segment> saveOrder(Segment segment) {
+  UnaryOperator<Segment> saveOrder(RowDecoder decoder) {
     ByteWriter writer = new ByteWriter();
-    Arrays.stream(RowDecoder.readBatchStreams(segment)).forEach(writer::writeUnsigned);
+    for (int batch = 0; batch < decoder.getBatchCount(); batch++) {
+      writer.writeUnsigned(decoder.getBatchStream(batch));
+    }
     int length = writer.getSize();
     try {
       SegmentBytes order = spillFile.storeBytes(writer.toByteArray());

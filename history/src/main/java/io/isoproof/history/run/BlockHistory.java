@@ -31,6 +31,7 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
   final BlockSequence blocks = new BlockSequence();
   final SpillFile spillFile;
   private final UnpairedInvocations invocations = new UnpairedInvocations();
+  private final ClockMeasurements clockMeasurements = new ClockMeasurements();
   private volatile HistorySource unpaired = new InMemoryHistory(List.of());
   private volatile boolean complete;
 
@@ -216,7 +217,7 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
 
   @Override
   public List<ClockMeasurement> getClockMeasurements() {
-    return ClockMeasurements.selectMeasurements(blocks.getPlannedBlocks());
+    return clockMeasurements.selectMeasurements(blocks.getPlannedBlocks());
   }
 
   @Override

@@ -188,6 +188,7 @@ final class BlockSequence {
     StoredBlock block = blocks.get(blockIndex);
     stampConsumer.accept(
         block.readRows(
+            decoder,
             segment -> {
               if (columns == Columns.TIMES) {
                 decoder.decodeRowsWithoutOperations(segment, target);
@@ -301,7 +302,9 @@ final class BlockSequence {
 
   List<RecordedTransaction> readTransactions(int blockIndex) {
     StoredBlock block = blocks.get(blockIndex);
-    SegmentRows rows = block.readRows(SegmentRows::new);
+    RowDecoder decoder = new RowDecoder();
+    SegmentRows rows =
+        block.readRows(decoder, segment -> new SegmentRows(segment, decoder, new TransactionBlock()));
     return new AbstractList<>() {
       @Override
       public int size() {
@@ -347,7 +350,7 @@ final class BlockSequence {
 
   private <T> T decodeRows(int blockIndex, BiFunction<Segment, RowDecoder, T> reader) {
     RowDecoder decoder = Objects.requireNonNullElseGet(idleDecoders.poll(), RowDecoder::new);
-    T result = blocks.get(blockIndex).readRows(segment -> reader.apply(segment, decoder));
+    T result = blocks.get(blockIndex).readRows(decoder, segment -> reader.apply(segment, decoder));
     idleDecoders.add(decoder);
     return result;
   }

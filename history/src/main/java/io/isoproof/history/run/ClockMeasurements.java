@@ -8,14 +8,24 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Selects the clock measurements that a report plots. */
+/** Selects the clock measurements that a report plots. Thread-safe. */
 final class ClockMeasurements {
   private static final int MAX_BLOCK_COUNT = 200;
   private static final int MAX_MEASUREMENT_COUNT = 4_000;
 
-  private ClockMeasurements() {}
+  private List<ClockMeasurement> measurements = List.of();
+  private int blockCount;
 
-  static List<ClockMeasurement> selectMeasurements(List<StoredBlock> blocks) {
+  /** Keeps the result until {@code blocks} has grown, because a report needs it twice. */
+  synchronized List<ClockMeasurement> selectMeasurements(List<StoredBlock> blocks) {
+    if (blockCount != blocks.size()) {
+      measurements = readMeasurements(blocks);
+      blockCount = blocks.size();
+    }
+    return measurements;
+  }
+
+  private static List<ClockMeasurement> readMeasurements(List<StoredBlock> blocks) {
     List<StoredBlock> selectedBlocks =
         selectEvenly(blocks.size(), MAX_BLOCK_COUNT).mapToObj(blocks::get).toList();
     int countPerBlock = MAX_MEASUREMENT_COUNT / Math.max(1, selectedBlocks.size());

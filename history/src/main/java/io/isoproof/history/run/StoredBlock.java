@@ -2,6 +2,7 @@ package io.isoproof.history.run;
 
 import static io.isoproof.history.codec.ByteReader.checkBound;
 
+import io.isoproof.history.segment.RowDecoder;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.segment.Segment;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class StoredBlock {
   private final Segment original;
   private final BiFunction<Segment, HistoryFormatException, Segment> repair;
-  private final Function<Segment, UnaryOperator<Segment>> saveOrder;
+  private final Function<RowDecoder, UnaryOperator<Segment>> saveOrder;
   private @Nullable Segment repaired;
 
   /** The segment whose row order readers have seen. A rebuilt segment has another order. */
@@ -39,7 +40,7 @@ final class StoredBlock {
   StoredBlock(
       Segment original,
       BiFunction<Segment, HistoryFormatException, Segment> repair,
-      Function<Segment, UnaryOperator<Segment>> saveOrder) {
+      Function<RowDecoder, UnaryOperator<Segment>> saveOrder) {
     this.saveOrder = saveOrder;
     this.original = original;
     this.repair = repair;
@@ -92,15 +93,16 @@ final class StoredBlock {
   }
 
   /**
-   * Applies a reader of rows, always in the same row order. It may find fewer rows than planned.
+   * Applies a reader that decodes the rows with {@code decoder}, always in the same row order. It
+   * may find fewer rows than planned.
    */
-  <T> T readRows(Function<Segment, T> reader) {
+  <T> T readRows(RowDecoder decoder, Function<Segment, T> reader) {
     Segment source = rowSource;
     if (source == null) {
       return readSection(
           segment -> {
             T result = reader.apply(segment);
-            selectRowSource(segment);
+            selectRowSource(segment, decoder);
             return result;
           });
     }
@@ -111,10 +113,10 @@ final class StoredBlock {
     }
   }
 
-  private synchronized void selectRowSource(Segment segment) {
+  private synchronized void selectRowSource(Segment segment, RowDecoder decoder) {
     if (rowSource == null) {
       if (segment.equals(original)) {
-        restoreOrder = saveOrder.apply(original);
+        restoreOrder = saveOrder.apply(decoder);
       }
       rowSource = segment;
     }

@@ -78,17 +78,6 @@ public final class RowDecoder {
     return rows;
   }
 
-  /**
-   * Returns the stream index of each batch, without decoding the rows.
-   *
-   * @throws HistoryFormatException if the segment is corrupt
-   */
-  public static long[] readBatchStreams(Segment segment) {
-    ColumnReader columns = segment.readSection(Section.ROWS);
-    List.of("micro-operation count", "key count", "element count").forEach(columns::readCount);
-    return columns.readColumn(columns.readCount("batch count"));
-  }
-
   private void decodeSections(Segment segment, TransactionBlock target, Selection selection) {
     sectionBuffer = ByteArrays.grow(sectionBuffer, segment.getLength(), 0);
     for (Section section : Section.values()) {
@@ -108,11 +97,12 @@ public final class RowDecoder {
     return rowStreams;
   }
 
-  int getBatchCount() {
+  public int getBatchCount() {
     return batchCount;
   }
 
-  int getBatchStream(int batchIndex) {
+  /** Returns the stream index of a batch of the segment that was decoded last. */
+  public int getBatchStream(int batchIndex) {
     return (int) batchStreams[batchIndex];
   }
 
@@ -127,7 +117,8 @@ public final class RowDecoder {
     int elementCount = columns.readCount("element count");
     target.setRowCount(summary.rowCount());
     if (selection == Selection.WITHOUT_ORDER) {
-      skipCountedColumns(columns, "batch count", 2); // Streams and row counts.
+      readBatchStreams(columns);
+      columns.skipColumn(); // The batches' row counts.
       readHeaders(columns, target, operationCount);
       skipCountedColumns(columns, "process count", 5); // Three of processes, and two of stamps.
     } else {
@@ -159,9 +150,13 @@ public final class RowDecoder {
     columns.readColumn(target.getElementCount(), target.getElements());
   }
 
-  private void readBatches(ColumnReader columns, int rowCount, int streamCount) {
+  private void readBatchStreams(ColumnReader columns) {
     batchCount = columns.readCount("batch count");
     batchStreams = columns.readColumn(batchCount, batchStreams);
+  }
+
+  private void readBatches(ColumnReader columns, int rowCount, int streamCount) {
+    readBatchStreams(columns);
     batchRowCounts = columns.readColumn(batchCount, batchRowCounts);
     rowStreams = IntArrays.grow(rowStreams, rowCount, 0);
     int row = 0;

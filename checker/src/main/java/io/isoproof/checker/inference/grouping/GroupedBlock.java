@@ -69,6 +69,11 @@ public final class GroupedBlock {
     return code < 0 ? wideArguments.getLong(~code) : code;
   }
 
+  /** Returns the code of an operation's argument; see {@link GroupedOperation}. */
+  public int getCode(int operation) {
+    return GroupedOperation.getCode(operations[operation]);
+  }
+
   public int getHeader(int operation) {
     return GroupedOperation.getHeader(operations[operation]);
   }

@@ -7,7 +7,7 @@ import io.isoproof.history.TransactionBlock;
  * the argument if that is narrow enough. Otherwise it is negative, and its complement is an index
  * into {@link GroupedBlock#wideArguments}.
  */
-final class GroupedOperation {
+public final class GroupedOperation {
   private static final int LENGTH_BITS = 10;
   private static final int MAX_LENGTH = (1 << LENGTH_BITS) - 1;
 
@@ -27,7 +27,15 @@ final class GroupedOperation {
   }
 
   static long decodeNarrowRead(int code) {
-    return TransactionBlock.packRead(code >>> LENGTH_BITS, code & MAX_LENGTH);
+    return TransactionBlock.packRead(getNarrowOffset(code), getNarrowLength(code));
+  }
+
+  public static int getNarrowOffset(int readCode) {
+    return readCode >>> LENGTH_BITS;
+  }
+
+  public static int getNarrowLength(int readCode) {
+    return readCode & MAX_LENGTH;
   }
 
   static long pack(int header, int code) {

@@ -36,6 +36,11 @@ public final class OperationHeader {
     return (-code >> 31) & QUERY;
   }
 
+  /** Returns 1 for a read and 0 for an append, without a branch. */
+  public static int getReadBit(int header) {
+    return (header & READ) / READ;
+  }
+
   public static boolean isSweep(int header) {
     return (header & SWEEP) != 0;
   }

@@ -48,6 +48,11 @@ public final class Append {
     return getStatus(append) == OK;
   }
 
+  /** Returns 1 if {@link #isOk} and otherwise 0, without a branch. */
+  public static int getOkBit(long append) {
+    return ((getStatus(append) ^ OK) - 1) >>> (Integer.SIZE - 1);
+  }
+
   /** Returns whether the writer is known and its outcome is ok or indeterminate. */
   public static boolean mayCommit(long append) {
     return (append & 1) != 0;

@@ -147,6 +147,14 @@ public final class ElementTable {
     return size++;
   }
 
+  /** Removes the elements from number {@code newSize} on. */
+  public void truncateTo(int newSize) {
+    for (int element = newSize; isIndexed() && element < size; element++) {
+      unlinkElement(element);
+    }
+    size = newSize;
+  }
+
   /** Exchanges the numbers of two elements. */
   public void swapElements(int first, int second) {
     if (!isWide) {

@@ -133,15 +133,17 @@ public final class AppendOrderRules {
     long previous = state.length == 0 ? Append.UNKNOWN : state.getAppendAt(state.length - 1);
     for (int index = state.length; index < length; index++) {
       long append = state.getAppendAt(index);
-      if (Append.getStatus(previous) == Append.FAILED
-          || !(Append.isIntermediate(previous)
-              ? isSuccessor(previous, append)
-              : Append.isFirst(append))) {
+      if (Append.getStatus(previous) == Append.FAILED || !isRegularSuccessor(previous, append)) {
         return false;
       }
       previous = append;
     }
     return !state.interleaved && !Append.isIntermediate(previous);
+  }
+
+  /** Returns whether {@code append} neither interrupts nor reorders a writer's appends. */
+  static boolean isRegularSuccessor(long previous, long append) {
+    return Append.isIntermediate(previous) ? isSuccessor(previous, append) : Append.isFirst(append);
   }
 
   private boolean hasPredecessorBefore(KeyState state, long append, int index) {

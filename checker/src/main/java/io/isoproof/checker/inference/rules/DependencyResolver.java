@@ -81,6 +81,11 @@ public final class DependencyResolver {
       edges.addEdge(state.lastWriter, writer, EdgeKind.WRITE_WRITE);
     }
     state.lastWriter = writer;
+    linkTailReaders(state, writer, edges);
+  }
+
+  /** Adds the rw edges from the tail readers to the next {@code writer}, and removes them. */
+  static void linkTailReaders(KeyState state, long writer, EdgeBuffer edges) {
     for (int readerIndex = 0; readerIndex < state.tailReaders.size(); readerIndex++) {
       long reader = state.tailReaders.getLong(readerIndex);
       edges.addEdge(

@@ -70,6 +70,12 @@ public final class ElementRecorder {
     return committedAppendCount;
   }
 
+  /** Counts the operations that {@link RegularKeyAnalyzer} has applied. */
+  void addCounts(int addedReadCount, int okAppendCount) {
+    readCount += addedReadCount;
+    committedAppendCount += okAppendCount;
+  }
+
   void beginGroup() {
     matchedOffset = NO_OFFSET;
     matchedLength = 0;

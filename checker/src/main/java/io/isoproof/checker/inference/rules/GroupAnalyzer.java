@@ -24,7 +24,7 @@ import java.util.Arrays;
  * once. One thread owns an instance.
  */
 public final class GroupAnalyzer {
-  private static final int NONE = -1;
+  static final int NONE = -1;
 
   /** Bounds the heap of the reads that wait for {@link DependencyResolver#resolveKnownWriters}. */
   private static final int MAX_UNRESOLVED_OPERATION_COUNT = 4096;
@@ -191,7 +191,7 @@ public final class GroupAnalyzer {
   }
 
   /** Returns whether a read is the previous read, or any list, followed by the appends since. */
-  private static boolean isInternallyConsistent(
+  static boolean isInternallyConsistent(
       GroupedBlock block, int from, int previousRead, int read) {
     int firstAppend = previousRead == NONE ? from : previousRead + 1;
     int start = TransactionBlock.getReadOffset(block.getArgument(read));
