@@ -204,6 +204,21 @@ final class CheckPipeline implements AutoCloseable {
     return proofSearch.findNewProofs();
   }
 
+  /**
+   * As {@link #findInterimProofs}, without the edges of the most recent pages. Late edges would
+   * make it build and search those again.
+   */
+  List<Proof> findProofsInBuiltPages() {
+    inference.publishBuiltPages();
+    search.updatePages();
+    return proofSearch.findNewProofs();
+  }
+
+  /** Returns a clock that advances with real time, and also with the work of the other threads. */
+  long readWorkNanos() {
+    return System.nanoTime() + pool.getHelperNanos();
+  }
+
   /** Returns the result for what was analyzed so far, without what needs the whole history. */
   CheckResult computeInterimResult() {
     searchGraph();

@@ -21,22 +21,15 @@ import java.util.stream.LongStream;
  * the steps. {@link Checker#follow} is the simpler form. One thread owns an instance.
  */
 public final class LiveCheck implements AutoCloseable {
-  /**
-   * The next search starts after this many times the duration of the last one. After the workload
-   * there is no pause, because it would delay the verdict.
-   */
-  private static final int SEARCH_PAUSE_FACTOR = 8;
-
   private final HistorySource history;
   private final CheckOptions options;
   private final Duration pollInterval;
   private final CheckPipeline pipeline;
   private final Set<Claim> reportedClaims = new HashSet<>();
   private final List<Proof> reportedRealtimeProofs = new ArrayList<>();
-  private boolean hasUnsearchedBlocks;
+  private final SearchSchedule schedule;
   private boolean hasComputedDigests;
   private boolean isPreparedForEnd;
-  private long nextSearchNanos = System.nanoTime();
 
   public LiveCheck(HistorySource history, CheckOptions options) {
     this(history, options, Tuning.DEFAULT);
@@ -46,6 +39,7 @@ public final class LiveCheck implements AutoCloseable {
     this.history = history;
     this.options = options;
     pollInterval = tuning.pollInterval();
+    schedule = new SearchSchedule(tuning.buildLagRanks(), System.nanoTime());
     pipeline = new CheckPipeline(history, options, tuning, /* isLive= */ true);
   }
 
@@ -54,22 +48,25 @@ public final class LiveCheck implements AutoCloseable {
    * listener. Returns how long to wait before the next refresh.
    */
   public Duration analyzeNewBlocks() {
-    hasUnsearchedBlocks |= pipeline.consumeBlocks();
+    consumeBlocks();
     if (hasComputedDigests && !isPreparedForEnd) {
       isPreparedForEnd = true;
       pipeline.prepareForEnd();
     }
-    long startNanos = System.nanoTime();
-    boolean isSearchDue =
-        startNanos - nextSearchNanos >= 0 || hasWorkloadEnded() || pollInterval.isZero();
-    if (hasUnsearchedBlocks && isSearchDue) {
-      hasUnsearchedBlocks = false;
-      reportProofs(pipeline.findInterimProofs());
+    // After the workload, a pause would delay the verdict.
+    SearchSchedule.Scope scope =
+        schedule.selectScope(System.nanoTime(), hasWorkloadEnded() || pollInterval.isZero());
+    if (scope != SearchSchedule.Scope.NONE) {
+      long startNanos = pipeline.readWorkNanos();
+      reportProofs(
+          scope == SearchSchedule.Scope.ALL_PAGES
+              ? pipeline.findInterimProofs()
+              : pipeline.findProofsInBuiltPages());
       // The sweep can change a page several times, and each recount would delay the verdict.
       if (!hasWorkloadEnded()) {
         pipeline.countCycles();
       }
-      nextSearchNanos = System.nanoTime() + (System.nanoTime() - startNanos) * SEARCH_PAUSE_FACTOR;
+      schedule.recordSearch(scope, System.nanoTime(), pipeline.readWorkNanos() - startNanos);
     }
     return pollInterval;
   }
@@ -102,8 +99,12 @@ public final class LiveCheck implements AutoCloseable {
     var _ = queryUnlessGaps(() -> pipeline.computeDigests(LongStream.empty()));
   }
 
+  private void consumeBlocks() {
+    schedule.recordStep(pipeline.consumeBlocks(), history.getTransactionCount());
+  }
+
   private <T> Optional<T> queryUnlessGaps(Supplier<T> query) {
-    hasUnsearchedBlocks |= pipeline.consumeBlocks();
+    consumeBlocks();
     return history.getGaps().isEmpty() ? Optional.of(query.get()) : Optional.empty();
   }
 
@@ -114,7 +115,7 @@ public final class LiveCheck implements AutoCloseable {
 
   /** Returns the anomalies and statistics so far. Later blocks can still change a valid verdict. */
   public CheckResult computeInterimResult() {
-    hasUnsearchedBlocks |= pipeline.consumeBlocks();
+    consumeBlocks();
     return pipeline.computeInterimResult();
   }
 

@@ -32,6 +32,7 @@ public final class RandomlyTunedChecker {
         random.nextInt(2),
         random.nextInt(1, 8),
         random.nextInt(1, 5),
-        Duration.ZERO);
+        // With a poll interval, most interim searches cover only the built pages.
+        Duration.ofNanos(random.nextInt(2)));
   }
 }

@@ -17,6 +17,7 @@ import io.isoproof.history.run.StreamedHistory;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
+import io.isoproof.recorder.CpuPriority;
 import io.isoproof.recorder.HistoryReader;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.network.NetworkHistoryReader;
@@ -83,6 +84,7 @@ final class RunFollower {
   private volatile boolean proofWritten;
   private volatile long readProgressNanos;
   private volatile @Nullable FinishCheck lastFinishRequest;
+  private boolean hasLoweredCompilerPriority;
   private int warmUpCount;
   private long nextWarmUpNanos = System.nanoTime();
 
@@ -187,6 +189,7 @@ final class RunFollower {
       if (check.hasWorkloadEnded()) {
         // Blocks that wait for their clock samples would leave seconds of the sweep for the end.
         history.publishUnsettledBlocks();
+        lowerCompilerPriority();
       }
       Duration pause = check.analyzeNewBlocks();
       anomalyCounts = countProvenAnomalies();
@@ -195,6 +198,14 @@ final class RunFollower {
         warmUpReporting();
       }
       awaitWakeUp(pause);
+    }
+  }
+
+  /** The code after the workload runs once, and compiling it would take half of a single core. */
+  private void lowerCompilerPriority() {
+    if (!hasLoweredCompilerPriority) {
+      hasLoweredCompilerPriority = true;
+      CpuPriority.lowerOptimizingCompiler();
     }
   }
 
@@ -283,6 +294,9 @@ final class RunFollower {
         return false;
       }
       history.publishUnsettledBlocks();
+      if (query instanceof CheckerMessage.ListDigests) {
+        lowerCompilerPriority();
+      }
       lastAnswer =
           CheckerQueries.answerQuery(query, check, history.getWorkerBatchCounts(), configuration);
       lastQueryId = query.requestId();

@@ -15,9 +15,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lowers the priority of work that shares a single core with a recorder's acknowledgements. With
- * more cores the methods do nothing, because a lower priority gained nothing there and can starve
- * the work (journal/recorder-latency.md). A failure costs only latency, so it is logged.
+ * Lowers the priority of work that shares a single core with a recorder's acknowledgements or a
+ * checker's verdict. With more cores the methods do nothing, because a lower priority gained
+ * nothing there and can starve the work (journal/recorder-latency.md). A failure costs only
+ * latency, so it is logged.
  */
 public final class CpuPriority {
   private static final Logger LOGGER = LoggerFactory.getLogger(CpuPriority.class);
@@ -41,6 +42,13 @@ public final class CpuPriority {
   public static void lowerCompilerThreads() {
     if (HAS_ONE_CORE) {
       setNiceValues("Compiler", BACKGROUND_NICE_VALUE);
+    }
+  }
+
+  /** Lowers only the optimizing compiler, so that new code still leaves the interpreter soon. */
+  public static void lowerOptimizingCompiler() {
+    if (HAS_ONE_CORE) {
+      setNiceValues("C2 Compiler", BACKGROUND_NICE_VALUE);
     }
   }
 

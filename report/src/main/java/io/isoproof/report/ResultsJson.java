@@ -18,7 +18,9 @@ import io.isoproof.proof.json.ProofJson;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ReleasedParameters;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -88,8 +90,15 @@ public final class ResultsJson {
    * @throws JsonProcessingException if the file is damaged, or is not one of Isoproof's
    */
   public static RunResults readResults(Path directory) throws IOException {
+    try (InputStream input = new FileInputStream(directory.resolve(FILE_NAME).toFile())) {
+      return readResults(input);
+    }
+  }
+
+  /** As {@link #readResults(Path)}, from the contents of that file. */
+  public static RunResults readResults(InputStream input) throws IOException {
     ObjectNode root = MAPPER.createObjectNode();
-    try (JsonParser parser = MAPPER.createParser(directory.resolve(FILE_NAME).toFile())) {
+    try (JsonParser parser = MAPPER.createParser(input)) {
       parser.nextToken();
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         parser.nextToken();

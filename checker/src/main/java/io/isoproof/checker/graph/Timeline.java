@@ -156,6 +156,27 @@ public final class Timeline {
         >>> (row % TimePage.GROUP_SIZE);
   }
 
+  /**
+   * Returns bits for the row group that starts at {@code firstRank}, set for the ok transactions
+   * that start after the end of one with a higher rank.
+   */
+  public long selectInvertedRows(long firstRank) {
+    int pageIndex = graph.getPageIndex(firstRank);
+    int firstRow = graph.getRow(firstRank);
+    TimePage page = getPage(pageIndex);
+    long minEnd =
+        Math.min(
+            page.getMinEndFrom(firstRow / TimePage.GROUP_SIZE + 1), getMinEndFrom(pageIndex + 1));
+    long invertedRows = 0;
+    for (long rows = getOkMask(firstRank); rows != 0; ) {
+      int offset = Long.SIZE - 1 - Long.numberOfLeadingZeros(rows);
+      rows ^= 1L << offset;
+      invertedRows |= (minEnd < page.starts().get(firstRow + offset) ? 1L : 0L) << offset;
+      minEnd = Math.min(minEnd, page.ends().get(firstRow + offset));
+    }
+    return invertedRows;
+  }
+
   /** Returns whether {@code rank} is an ok transaction with times, so that it has an end. */
   public boolean hasEnd(long rank) {
     return (getOkMask(rank) & 1) != 0;

@@ -4,8 +4,11 @@ import io.isoproof.checker.graph.SweepKinds;
 import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.history.digest.DigestRead;
 import io.isoproof.history.digest.KeyRanges;
+import io.isoproof.history.digest.ListDigest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,13 +73,20 @@ final class DigestCoverage {
         .mapToLong(entry -> entry.read().rank());
   }
 
-  /** Returns the keys that a digest of their range leaves out. */
+  /** Returns the keys that a digest of their range leaves out, some of them repeatedly. */
   LongStream streamExcludedKeys() {
-    return entries.stream()
-        .map(entry -> entry.read().digest())
-        .distinct()
-        .flatMap(digest -> digest.excludedKeys().stream())
-        .mapToLong(Long::longValue);
+    LongList keys = new LongArrayList();
+    for (List<Entry> rangeEntries : entriesByRange.values()) {
+      ListDigest previous = null;
+      for (Entry entry : rangeEntries) {
+        // Every node repeats a digest.
+        if (!entry.read().digest().equals(previous)) {
+          previous = entry.read().digest();
+          keys.addAll(previous.excludedKeys());
+        }
+      }
+    }
+    return keys.longStream();
   }
 
   /** Returns the keys for which a digest of their range may not denote the version order. */

@@ -160,8 +160,10 @@ public final class Inference {
           laggingPages,
           expectsLateEdges ? PageBuilder::deferChanges : PageBuilder::buildPage,
           tasks);
+      // A live check mostly has one block, whose partitions are too small to repay a wake-up.
+      int maxWorkerCount = history.isComplete() ? Integer.MAX_VALUE : tasks.size() + decoded.size();
       addAnalysisTasks(decoded, tasks);
-      pool.runTasks(tasks, worker -> workers.get(worker).flushEdges());
+      pool.runTasks(tasks, maxWorkerCount, worker -> workers.get(worker).flushEdges());
       decoded.forEach(block -> summaries.add(Objects.requireNonNull(block.summary)));
       spareBlocks.addAll(decoded);
       limitHeap();
@@ -278,6 +280,11 @@ public final class Inference {
     buildPages(graph.listChangedPages(0, graph.getPageCount()));
     timeline.publish(workers.get(0).timePageBuilder);
     heapLimiter.enforceLimit();
+  }
+
+  /** Makes the times visible, and leaves the pages that {@link BuildScheduler} has not built. */
+  public void publishBuiltPages() {
+    timeline.publish(workers.get(0).timePageBuilder);
   }
 
   /**

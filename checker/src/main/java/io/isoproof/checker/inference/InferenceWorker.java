@@ -1,6 +1,5 @@
 package io.isoproof.checker.inference;
 
-import io.isoproof.checker.inference.rules.RegularKeyAnalyzer;
 import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.graph.DistantEdgeBuffer;
 import io.isoproof.checker.graph.EdgeBuffer;
@@ -17,6 +16,7 @@ import io.isoproof.checker.inference.rules.DependencyResolver;
 import io.isoproof.checker.inference.rules.ElementRecorder;
 import io.isoproof.checker.inference.rules.GroupAnalyzer;
 import io.isoproof.checker.inference.rules.InferenceContext;
+import io.isoproof.checker.inference.rules.RegularKeyAnalyzer;
 import io.isoproof.checker.storage.BumpAllocator;
 import io.isoproof.checker.storage.MemoryPool;
 import io.isoproof.checker.storage.PackedColumnWriter;

@@ -265,10 +265,7 @@ final class KeyPartition {
   }
 
   private void analyzeKey(
-      KeyOrderedGroups groups,
-      int keyIndex,
-      @Nullable KeyState state,
-      InferenceWorker worker) {
+      KeyOrderedGroups groups, int keyIndex, @Nullable KeyState state, InferenceWorker worker) {
     KeyArchive archive = worker.archive;
     int group = groups.getFirstGroup(keyIndex);
     int endGroup = groups.getFirstGroup(keyIndex + 1);

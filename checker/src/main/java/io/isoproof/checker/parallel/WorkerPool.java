@@ -7,6 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ public final class WorkerPool implements AutoCloseable {
   private final int workerCount;
   private final ExecutorService executor;
   private final Runnable afterEachTask;
+  private final LongAdder helperNanos = new LongAdder();
 
   /** A unit of work. No two tasks run with the same {@code workerIndex} at the same time. */
   public interface Task {
@@ -46,19 +48,28 @@ public final class WorkerPool implements AutoCloseable {
     return workerCount;
   }
 
+  /** Returns the total time that the workers other than the owner have spent in phases. */
+  public long getHelperNanos() {
+    return helperNanos.sum();
+  }
+
   /**
    * Starts {@code tasks} in list order and waits. After a failure, it starts no more and rethrows.
    */
   public void runTasks(List<Task> tasks) {
-    runTasks(tasks, _ -> {});
+    runTasks(tasks, workerCount, _ -> {});
   }
 
-  /** As {@link #runTasks(List)}, and each worker that took part then runs {@code epilogue}. */
-  public void runTasks(List<Task> tasks, Task epilogue) {
+  /**
+   * As {@link #runTasks(List)}, with at most {@code maxWorkerCount} workers. Each that took part
+   * then runs {@code epilogue}.
+   */
+  public void runTasks(List<Task> tasks, int maxWorkerCount, Task epilogue) {
     AtomicInteger nextTask = new AtomicInteger();
     AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     IntConsumer worker =
         workerIndex -> {
+          long startNanos = System.nanoTime();
           try {
             for (int index = nextTask.getAndIncrement();
                 index < tasks.size();
@@ -71,9 +82,10 @@ public final class WorkerPool implements AutoCloseable {
             failure.compareAndSet(null, e);
             nextTask.set(tasks.size());
           }
+          helperNanos.add(workerIndex == 0 ? 0 : System.nanoTime() - startNanos);
         };
     List<CompletableFuture<Void>> others =
-        IntStream.range(1, Math.min(workerCount, tasks.size()))
+        IntStream.range(1, Math.min(Math.min(workerCount, maxWorkerCount), tasks.size()))
             .mapToObj(index -> CompletableFuture.runAsync(() -> worker.accept(index), executor))
             .toList();
     worker.accept(0);

@@ -4,6 +4,7 @@ import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.CycleClass;
+import io.isoproof.proof.OrderScope;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -25,7 +26,6 @@ import java.util.stream.LongStream;
 final class ExampleFinder {
   private static final int VISITS_PER_START = 2048;
   private static final int VISITS_PER_PAGE = 16 * VISITS_PER_START;
-  static final int REALTIME_WINDOW_RANKS = 1024;
 
   /** What preparing the real-time edges for one start costs, in visits. */
   static final int REALTIME_SETUP_VISITS = 512;
@@ -55,6 +55,7 @@ final class ExampleFinder {
             1,
             graph.getPageSize());
     remainingVisits = VISITS_PER_PAGE;
+    SlidingSubgraph subgraphs = new SlidingSubgraph(graph, timelines);
     depthFirst.searchPages(
         CycleTypes.getSearchedType(type),
         IntList.of(pageIndex),
@@ -62,7 +63,9 @@ final class ExampleFinder {
         node -> {
           int part = (int) ((long) graph.getRow(depthFirst.getRoot()) * count / rowCount);
           if (!cycles.containsKey(part)) {
-            RankedSubgraph subgraph = createSubgraph(type, REALTIME_WINDOW_RANKS);
+            RankedSubgraph subgraph =
+                subgraphs.createSubgraph(
+                    depthFirst.getRoot(), type.getOrderScope() == OrderScope.REALTIME);
             findCycleThrough(type, subgraph, node, VISITS_PER_START)
                 .filter(vertices -> !hasNarrowerCycle(type, subgraph, vertices))
                 .map(vertices -> CycleCandidate.fromVertices(type, vertices, graph))
@@ -135,7 +138,7 @@ final class ExampleFinder {
         IntList.of(pageIndex),
         Long.MAX_VALUE,
         node -> {
-          findCycleThrough(type, createSubgraph(type, Long.MAX_VALUE / 2), node, Integer.MAX_VALUE)
+          findCycleThrough(type, createUnboundedSubgraph(type), node, Integer.MAX_VALUE)
               .map(vertices -> CycleCandidate.fromVertices(type, vertices, graph))
               .ifPresent(cycles::add);
           return cycles.isEmpty();
@@ -143,13 +146,13 @@ final class ExampleFinder {
     return cycles.stream().findFirst();
   }
 
-  private RankedSubgraph createSubgraph(AnomalyType type, long realtimeWindow) {
+  private RankedSubgraph createUnboundedSubgraph(AnomalyType type) {
     long root = depthFirst.getRoot();
     return RankedSubgraph.create(
         graph,
         timelines,
         root,
-        new CycleAutomaton(type).usesRealtime() ? root + realtimeWindow : -1);
+        new CycleAutomaton(type).usesRealtime() ? root + Long.MAX_VALUE / 2 : -1);
   }
 
   private Optional<LongList> findCycleThrough(

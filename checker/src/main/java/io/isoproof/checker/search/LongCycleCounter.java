@@ -22,7 +22,7 @@ final class LongCycleCounter {
   private static final int VISITS_PER_START = 1024;
 
   private final DependencyGraph graph;
-  private final TimelineUnion timelines;
+  private final SlidingSubgraph subgraphs;
   private final CycleClassifier classifier;
   private final DirectEdges edges;
   private final AnomalyHistograms histograms;
@@ -39,12 +39,12 @@ final class LongCycleCounter {
       DirectEdges edges,
       AnomalyHistograms histograms,
       SparseRankSet countedRanks) {
-    this.timelines = timelines;
     this.classifier = classifier;
     this.edges = edges;
     this.histograms = histograms;
     this.countedRanks = countedRanks;
     graph = edges.graph();
+    subgraphs = new SlidingSubgraph(graph, timelines);
   }
 
   /** Counts cycles of {@code type} and of the types that it includes. */
@@ -65,13 +65,13 @@ final class LongCycleCounter {
 
   private LongList findCycleThrough(long node, AnomalyType type, long root) {
     CycleAutomaton automaton = new CycleAutomaton(type);
-    long maxRank = automaton.usesRealtime() ? root + ExampleFinder.REALTIME_WINDOW_RANKS : -1;
+    long maxRank = automaton.usesRealtime() ? root + SlidingSubgraph.WINDOW_RANKS : -1;
     edges
         .footprint()
         .includePage(
             Math.min(graph.getPageIndex(Math.max(root, maxRank)), graph.getPageCount() - 1));
     if (subgraph == null || subgraph.minRank() != root) {
-      subgraph = RankedSubgraph.create(graph, timelines, root, maxRank);
+      subgraph = subgraphs.createSubgraph(root, automaton.usesRealtime());
     }
     BreadthFirstSearch.PredecessorSource source = subgraph.createSource();
     LongList vertices =

@@ -6,6 +6,7 @@ import io.isoproof.checker.graph.TimelineUnion;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -42,6 +43,25 @@ record RankedSubgraph(
       LongArrays.quickSort(each.ends().elements(), each.ranks().elements(), 0, each.ends().size());
     }
     return new RankedSubgraph(graph, timelines, minRank, sources);
+  }
+
+  /** Returns the result of {@link #create} for a part of this subgraph's range, without a sort. */
+  RankedSubgraph selectRange(long newMinRank, long maxRank) {
+    List<RealtimeSources> selected = new ArrayList<>(realtimeSources.size());
+    for (RealtimeSources sources : realtimeSources) {
+      long[] ranks = new long[sources.ranks().size()];
+      long[] ends = new long[ranks.length];
+      int count = 0;
+      for (int index = 0; index < ranks.length; index++) {
+        long rank = sources.ranks().getLong(index);
+        ranks[count] = rank;
+        ends[count] = sources.ends().getLong(index);
+        count += (int) (~((rank - newMinRank) | (maxRank - rank)) >>> (Long.SIZE - 1));
+      }
+      selected.add(
+          new RealtimeSources(LongArrayList.wrap(ranks, count), LongArrayList.wrap(ends, count)));
+    }
+    return new RankedSubgraph(graph, timelines, newMinRank, selected);
   }
 
   /**

@@ -32,27 +32,39 @@ final class RootSelector {
     GraphPage page = graph.getPage(pageIndex);
     List<Timeline> pageTimelines =
         automaton.usesRealtime() ? timelines.listTimelines(pageIndex) : List.of();
-    boolean proceed = true;
-    if (pageTimelines.stream().anyMatch(timeline -> hasLaterPredecessor(timeline, pageIndex))) {
-      int rowCount = timelines.getMainTimeline().getPage(pageIndex).starts().size();
-      for (int row = 0; proceed && row < rowCount; row++) {
-        proceed = visitor.test(page.getBaseVertex() + row);
-      }
-      return proceed;
-    }
+    List<Timeline> invertedTimelines =
+        pageTimelines.stream().filter(each -> hasLaterPredecessor(each, pageIndex)).toList();
     int minLevel = automaton.getMinRootLevel();
     boolean usesRealtimeReaders =
         automaton.usesRealtime() && automaton.allowsKind(EdgeKind.READ_WRITE);
     PackedColumn roots = page.getAdjacency().roots();
-    for (int index = 0; proceed && index < roots.size(); index++) {
-      long root = roots.get(index);
-      int row = RootLevel.getRow(root);
-      if (RootLevel.getLevel(root) >= minLevel
-          || (usesRealtimeReaders && mayHaveRealtimePath(pageTimelines, pageIndex, row))) {
-        proceed = visitor.test(page.getBaseVertex() + row);
+    int rootIndex = 0;
+    for (int firstRow = 0; firstRow < graph.getPageSize(); firstRow += TimePage.GROUP_SIZE) {
+      long firstRank = page.getBaseVertex() + firstRow;
+      long rows = 0;
+      for (int index = 0; index < invertedTimelines.size(); index++) {
+        rows |= invertedTimelines.get(index).selectInvertedRows(firstRank);
+      }
+      for (; rootIndex < roots.size(); rootIndex++) {
+        long root = roots.get(rootIndex);
+        int row = RootLevel.getRow(root);
+        if (row >= firstRow + TimePage.GROUP_SIZE) {
+          break;
+        }
+        if (RootLevel.getLevel(root) >= minLevel
+            || (usesRealtimeReaders
+                && (rows >>> row & 1) == 0
+                && mayHaveRealtimePath(pageTimelines, pageIndex, row))) {
+          rows |= 1L << row;
+        }
+      }
+      for (; rows != 0; rows &= rows - 1) {
+        if (!visitor.test(firstRank + Long.numberOfTrailingZeros(rows))) {
+          return false;
+        }
       }
     }
-    return proceed;
+    return true;
   }
 
   /** Returns whether a row of a page may follow a transaction with a higher rank. */

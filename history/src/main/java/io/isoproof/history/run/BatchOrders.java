@@ -31,9 +31,9 @@ final class BatchOrders implements AutoCloseable {
   }
 
   /**
-   * Saves the order of the segment that {@code decoder} has just decoded, and returns a function that gives that order to another
-   * segment with the same ranges. The function throws {@link UncheckedIOException} if the order
-   * could not be stored or read.
+   * Saves the order of the segment that {@code decoder} has just decoded, and returns a function
+   * that gives that order to another segment with the same ranges. The function throws {@link
+   * UncheckedIOException} if the order could not be stored or read.
    */
   UnaryOperator<Segment> saveOrder(RowDecoder decoder) {
     ByteWriter writer = new ByteWriter();

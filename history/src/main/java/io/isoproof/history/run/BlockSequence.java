@@ -304,7 +304,8 @@ final class BlockSequence {
     StoredBlock block = blocks.get(blockIndex);
     RowDecoder decoder = new RowDecoder();
     SegmentRows rows =
-        block.readRows(decoder, segment -> new SegmentRows(segment, decoder, new TransactionBlock()));
+        block.readRows(
+            decoder, segment -> new SegmentRows(segment, decoder, new TransactionBlock()));
     return new AbstractList<>() {
       @Override
       public int size() {

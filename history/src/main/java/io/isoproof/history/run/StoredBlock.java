@@ -2,9 +2,9 @@ package io.isoproof.history.run;
 
 import static io.isoproof.history.codec.ByteReader.checkBound;
 
-import io.isoproof.history.segment.RowDecoder;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.segment.RowDecoder;
 import io.isoproof.history.segment.Segment;
 import io.isoproof.history.segment.SegmentSummary;
 import io.isoproof.history.segment.Segments;

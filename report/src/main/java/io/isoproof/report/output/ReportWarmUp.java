@@ -1,5 +1,7 @@
 package io.isoproof.report.output;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
 import io.isoproof.report.CheckReport;
@@ -7,7 +9,8 @@ import io.isoproof.report.JunitXml;
 import io.isoproof.report.ResultsJson;
 import io.isoproof.report.TextReport;
 import io.isoproof.report.html.HtmlReport;
-import java.io.Writer;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -24,6 +27,13 @@ public final class ReportWarmUp {
     HtmlReport.formatReport(report, plottedHistory, directory);
     TextReport.formatReport(report, directory);
     JunitXml.formatReport(report);
-    ResultsJson.printReport(report, Writer.nullWriter());
+    try {
+      // Installing a report reads its results back.
+      var _ =
+          ResultsJson.readResults(
+              new ByteArrayInputStream(ResultsJson.formatReport(report).getBytes(UTF_8)));
+    } catch (IOException _) {
+      // The installation tolerates unreadable results too.
+    }
   }
 }

@@ -191,8 +191,7 @@ public final class GroupAnalyzer {
   }
 
   /** Returns whether a read is the previous read, or any list, followed by the appends since. */
-  static boolean isInternallyConsistent(
-      GroupedBlock block, int from, int previousRead, int read) {
+  static boolean isInternallyConsistent(GroupedBlock block, int from, int previousRead, int read) {
     int firstAppend = previousRead == NONE ? from : previousRead + 1;
     int start = TransactionBlock.getReadOffset(block.getArgument(read));
     int end = start + TransactionBlock.getReadLength(block.getArgument(read));

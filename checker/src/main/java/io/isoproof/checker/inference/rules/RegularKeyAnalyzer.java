@@ -1,10 +1,10 @@
 package io.isoproof.checker.inference.rules;
 
-import io.isoproof.checker.inference.grouping.OperationHeader;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.EdgeBuffer;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.inference.grouping.KeyOrderedGroups;
+import io.isoproof.checker.inference.grouping.OperationHeader;
 import io.isoproof.checker.inference.key.Append;
 import io.isoproof.checker.inference.key.ElementTable;
 import io.isoproof.checker.inference.key.KeyState;
@@ -181,7 +181,9 @@ public final class RegularKeyAnalyzer {
       }
       if (readLength < length) {
         edges.addEdge(
-            reader, Append.getRank(order[readLength]), EdgeKind.selectAntiDependency(hasMissingRow));
+            reader,
+            Append.getRank(order[readLength]),
+            EdgeKind.selectAntiDependency(hasMissingRow));
       } else {
         state.tailReaders.add(KeyState.packTailReader(reader, hasMissingRow));
       }

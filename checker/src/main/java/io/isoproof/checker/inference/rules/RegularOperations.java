@@ -1,6 +1,5 @@
 package io.isoproof.checker.inference.rules;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
 import io.isoproof.checker.inference.grouping.GroupedOperation;
 import io.isoproof.checker.inference.grouping.OperationHeader;
@@ -8,6 +7,7 @@ import io.isoproof.checker.inference.key.Append;
 import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;

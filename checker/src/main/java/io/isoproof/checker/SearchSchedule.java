@@ -1,0 +1,60 @@
+package io.isoproof.checker;
+
+/**
+ * Decides when a live check searches. A search of all pages builds the recent ones, which late
+ * edges make it repeat, so pauses bound its share of the time. Searches of the pages that are built
+ * anyway waste nothing, and keep the work from accumulating in a long pause. One thread owns an
+ * instance.
+ */
+final class SearchSchedule {
+  /** The pause after a search of all pages, in multiples of its work. */
+  private static final int PAUSE_FACTOR = 8;
+
+  enum Scope {
+    NONE,
+    BUILT_PAGES,
+    ALL_PAGES
+  }
+
+  private final long buildLagRanks;
+  private long transactionCount;
+
+  /** The transaction count at the last search of any scope. */
+  private long searchedCount;
+
+  private boolean hasUnsearchedBlocks;
+  private boolean isCatchingUp;
+  private long nextSearchNanos;
+
+  SearchSchedule(long buildLagRanks, long nowNanos) {
+    this.buildLagRanks = buildLagRanks;
+    nextSearchNanos = nowNanos;
+  }
+
+  /** Records a step of inference, after which the history has {@code newTransactionCount}. */
+  void recordStep(boolean hasChanges, long newTransactionCount) {
+    hasUnsearchedBlocks |= hasChanges;
+    isCatchingUp = newTransactionCount - transactionCount > buildLagRanks / 2;
+    transactionCount = newTransactionCount;
+  }
+
+  /** If {@code isUrgent}, any change starts a search of all pages at once. */
+  Scope selectScope(long nowNanos, boolean isUrgent) {
+    if (!hasUnsearchedBlocks) {
+      return Scope.NONE;
+    }
+    if (isUrgent || (!isCatchingUp && nowNanos - nextSearchNanos >= 0)) {
+      return Scope.ALL_PAGES;
+    }
+    return transactionCount - searchedCount > buildLagRanks ? Scope.BUILT_PAGES : Scope.NONE;
+  }
+
+  /** Records a search that has just ended, and that took {@code workNanos} in all threads. */
+  void recordSearch(Scope scope, long nowNanos, long workNanos) {
+    searchedCount = transactionCount;
+    if (scope == Scope.ALL_PAGES) {
+      hasUnsearchedBlocks = false;
+      nextSearchNanos = nowNanos + workNanos * PAUSE_FACTOR;
+    }
+  }
+}
