@@ -58,7 +58,7 @@ final class ValueIndex {
   }
 
   private int findSlot(long value) {
-    int slot = (int) (value * MULTIPLIER >>> shift);
+    int slot = (int) ((value * MULTIPLIER) >>> shift);
     while (isUsed(slot) && values[slots[slot] & INDEX_MASK] != value) {
       slot = (slot + 1) & (slots.length - 1);
     }
