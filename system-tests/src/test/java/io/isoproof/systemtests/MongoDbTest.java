@@ -35,6 +35,20 @@ class MongoDbTest {
   }
 
   @Test
+  void transactionIdNamesTheOplogEntry() throws Exception {
+    try (var cluster = startCluster(1, 0)) {
+      cluster.commitTransaction(0, new Append(1, 7));
+      String[] id =
+          cluster.commitTransaction(0, new Append(2, 7)).getDatabaseTransactionId().split(":", -1);
+
+      String command =
+          "{count: 'oplog.rs', query: {$expr: {$eq: ['$lsid.id', {$toUUID: '%s'}]}, txnNumber: %s, 'o.applyOps.o._id': 2}}"
+              .formatted(id[0], id[1]);
+      assertThat(cluster.runMongoDbCommand(0, "local", command)).containsEntry("n", 1);
+    }
+  }
+
+  @Test
   void secondaryAnswersPinnedReadsAndIsNotReadyInRecovery() throws Exception {
     try (var cluster = startCluster(3, 0)) {
       int secondaryIndex = verifyLaggingSecondary(cluster, 0);

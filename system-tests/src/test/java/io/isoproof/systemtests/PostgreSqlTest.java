@@ -61,6 +61,16 @@ class PostgreSqlTest {
   }
 
   @Test
+  void transactionIdIsThatOfTheWrittenRow() throws Exception {
+    try (var server = startServer(1)) {
+      Transaction transaction = server.commitTransaction(0, new Append(1, 1));
+
+      assertThat(server.executeSql(0, "SELECT xmin FROM isoproof_test"))
+          .containsExactly(transaction.getDatabaseTransactionId());
+    }
+  }
+
+  @Test
   void eachWritableNodeRunsTheTransactionsOfItsWorkers() throws Exception {
     try (var server = startServer(1);
         var poolers = startPoolers(server, 2, 1)) {

@@ -10,9 +10,13 @@ import java.util.Set;
  * @param beginStatements start each transaction, with its isolation level and every other setting.
  *     A connection pooler may run each transaction in another server session.
  * @param abortStates the SQLSTATE codes that, as the reply to COMMIT, prove an abort
+ * @param appendSuffix makes an upsert return the ID of its transaction, or is empty
  */
 public record ServerProfile(
-    WriteAccess writeAccess, List<String> beginStatements, Set<String> abortStates) {
+    WriteAccess writeAccess,
+    List<String> beginStatements,
+    Set<String> abortStates,
+    String appendSuffix) {
   public boolean isReadOnly() {
     return writeAccess == WriteAccess.NONE;
   }

@@ -53,7 +53,12 @@ final class SqlSession implements AutoCloseable {
   void executeTransaction(Transaction transaction, String lockClause)
       throws SQLException, InterruptedException {
     SqlStatements statements =
-        new SqlStatements(connection, tables, server.isReadOnly() ? "" : lockClause);
+        new SqlStatements(
+            transaction,
+            connection,
+            tables,
+            server.appendSuffix(),
+            server.isReadOnly() ? "" : lockClause);
     runTransaction(transaction, () -> statements.executeOperations(transaction));
   }
 

@@ -3,6 +3,7 @@ package io.isoproof.databases.jdbc;
 import io.isoproof.api.IndexTable;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Query;
+import io.isoproof.api.Transaction;
 import io.isoproof.databases.common.ListStatements;
 import io.isoproof.databases.common.ListText;
 import io.isoproof.databases.common.StoredRow;
@@ -17,20 +18,33 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * The statements of one open transaction. Owned by its thread.
  *
+ * @param appendSuffix as in {@link ServerProfile}
  * @param lockClause ends a random half of the reads, because a bug may need both kinds in one
  *     transaction. It may be empty.
  */
-record SqlStatements(Connection connection, ListTables tables, String lockClause)
+record SqlStatements(
+    Transaction transaction,
+    Connection connection,
+    ListTables tables,
+    String appendSuffix,
+    String lockClause)
     implements ListStatements<SQLException> {
   @Override
   public void appendElement(long key, long value) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(tables.getAppend(key))) {
+    try (PreparedStatement statement =
+        connection.prepareStatement(tables.getAppend(key) + appendSuffix)) {
       statement.setLong(1, key);
       statement.setString(2, Long.toString(value));
       if (IndexTable.containsKey(key)) {
         statement.setLong(3, IndexTable.findBucket(key));
       }
-      statement.executeUpdate();
+      if (statement.execute()) {
+        try (ResultSet row = statement.getResultSet()) {
+          if (row.next()) {
+            transaction.setDatabaseTransactionId(row.getString(1));
+          }
+        }
+      }
     }
   }
 

@@ -117,7 +117,8 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
     return new ServerProfile(
         isReplica ? WriteAccess.NONE : inspectWritableServer(statement, variables),
         beginStatements,
-        Set.of());
+        Set.of(),
+        "");
   }
 
   /** MySQL lacks {@code Slaves_running}, and does not show an ordinary user that it replicates. */

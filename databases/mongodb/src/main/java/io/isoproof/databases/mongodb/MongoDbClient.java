@@ -8,6 +8,7 @@ import com.mongodb.TransactionOptions;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.connection.ServerType;
+import com.mongodb.session.ServerSession;
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.ListScan;
@@ -110,6 +111,9 @@ final class MongoDbClient implements Client {
     ClientSession session = client.startSession();
     try {
       session.startTransaction(transactionOptions);
+      if (!transaction.isReadOnly()) {
+        transaction.setDatabaseTransactionId(formatTransactionId(session.getServerSession()));
+      }
       body.run(session);
       transaction.markCommitSent();
       commitTransaction(session);
@@ -122,6 +126,11 @@ final class MongoDbClient implements Client {
       throw e;
     }
     session.close();
+  }
+
+  /** Returns the {@code lsid.id} and the {@code txnNumber} of the oplog entry. */
+  private static String formatTransactionId(ServerSession session) {
+    return session.getIdentifier().getBinary("id").asUuid() + ":" + session.getTransactionNumber();
   }
 
   private void commitTransaction(ClientSession session) {

@@ -91,7 +91,7 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
             + (replica && level.equals("SERIALIZABLE") ? "REPEATABLE READ" : level);
     if (!POSTGRESQL_VERSION.matcher(version).matches()) {
       // Another server may lack PostgreSQL's settings, and may commit despite any error.
-      return new ServerProfile(access, List.of(setIsolation), Set.of());
+      return new ServerProfile(access, List.of(setIsolation), Set.of(), "");
     }
     return new ServerProfile(
         access,
@@ -104,7 +104,8 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
             "SET LOCAL enable_seqscan = off",
             // A bitmap scan would return the table's copy of a list, and not that of the index.
             "SET LOCAL enable_bitmapscan = off"),
-        Set.of(SERIALIZATION_FAILURE, DEADLOCK_DETECTED));
+        Set.of(SERIALIZATION_FAILURE, DEADLOCK_DETECTED),
+        "RETURNING txid_current()");
   }
 
   /**
