@@ -13,7 +13,7 @@
     @for(RunSummary run : index.getRuns())
       <tr>
         <td><a href="${run.formatLink()}">${run.directoryName()}</a></td>
-        <td>${run.testName()}</td>
+        <td>${run.title()}</td>
         <td class="time">${TimeAxis.formatCalendarTime(run.startMillis() * 1000)}</td>
         <td><span class="badge ${run.verdict()}">${run.verdict()}</span>
           @if(run.stuckFaultCount() > 0)<span class="badge stuck">${run.stuckFaultCount()} stuck</span>@endif

@@ -5,11 +5,12 @@
 @import io.isoproof.report.html.HtmlReport
 @import io.isoproof.report.html.Limits
 @param MergedReport report
-!{var name = report.findTestName().orElseThrow();}
+!{var name = report.findDetails().orElseThrow().run().formatTitle();}
 @template.layout(title = report.formatOutcome() + ": " + name, generator = "isoproof", content = @`
   <nav>
     <strong>Isoproof</strong>
     @if(!report.listProofFiles().isEmpty())<a href="#incidents">Incidents</a><a href="#anomalies">Anomalies</a>@endif
+    <a href="#context">Context</a>
     <a href="#cells">Cells</a>
     <a href="#clusters">Clusters</a>
     <a href="results.json">results.json</a>
@@ -36,6 +37,7 @@
       </ul>
     </section>
   @endif
+  @template.context(report = report)
   <section id="cells">
     <h2>Cells: ${report.listCells().size()}</h2>
     <p class="note">Each cell's own report has its anomalies, plots, faults and resource use.</p>

@@ -14,6 +14,9 @@
       @endfor
     </section>
   @endif
+  @if(page.report().isRun())
+    @template.context(report = page.report())
+  @endif
   @template.models(page = page)
   @if(!page.report().listClusters().isEmpty())
     @template.clusters(clusters = page.report().listClusters())

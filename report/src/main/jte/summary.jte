@@ -5,6 +5,7 @@
 <nav>
   <strong>Isoproof</strong>
   @if(!page.anomalies().isEmpty())<a href="#incidents">Incidents</a><a href="#anomalies">Anomalies</a>@endif
+  @if(page.report().isRun())<a href="#context">Context</a>@endif
   @if(!page.plots().isEmpty())<a href="#timeline">Timeline</a>@endif
   <a href="#coverage">Coverage</a>
   @if(page.report().isRun())<a href="#faults">Faults</a>@endif

@@ -8,7 +8,7 @@
 !{var counts = report.findDetails().map(RunDetails::workload).orElse(TransactionCounts.EMPTY);}
 @if(!counts.shapes().isEmpty())
   <section id="workload">
-    <h2>Transactions by shape and node</h2>
+    <h2>Transactions by shape, node and error</h2>
     <p class="note">Without the final sweep. If a plugin does not identify conflicts, they count as other failures.</p>
     <div class="scroll">
       <table id="shapes">
@@ -42,5 +42,21 @@
       </table>
     </div>
     @template.omittedRows(rowCount = counts.nodes().size())
+    @if(!counts.errors().isEmpty())
+      <div class="scroll tall">
+        <table id="errors">
+          <thead><tr><th>Error, other than a conflict</th><th>Failed</th><th>Indeterminate</th></tr></thead>
+          <tbody>
+          @for(var error : counts.errors())
+            <tr>
+              <td>${error.kind()}</td>
+              <td>${Formats.formatCount(error.failCount())}</td>
+              <td>${Formats.formatCount(error.indeterminateCount())}</td>
+            </tr>
+          @endfor
+          </tbody>
+        </table>
+      </div>
+    @endif
   </section>
 @endif

@@ -2,6 +2,7 @@ package io.isoproof.api;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -75,6 +76,15 @@ public interface Database extends AutoCloseable {
    */
   default List<Node> findUnreadableNodes() throws Exception {
     return List.of();
+  }
+
+  /**
+   * Returns facts for the report by their names, such as the server's {@code version}. Called once,
+   * after {@link #setUp}. The run stores them without its secrets, and continues after an
+   * exception.
+   */
+  default Map<String, String> describeServer() throws Exception {
+    return Map.of();
   }
 
   @Override

@@ -75,6 +75,7 @@ final class ExportCommand implements Runnable {
               history,
               filter,
               ExportRecords.selectRecords(history, filter),
+              ExportRecords.listFaults(history),
               format,
               new FileOutputStream(FileDescriptor.out));
       System.err.printf(

@@ -6,6 +6,7 @@ import io.isoproof.coordinator.host.PluginOptionValidator;
 import io.isoproof.coordinator.launch.RunPreparation;
 import io.isoproof.history.codec.CompressionLibrary;
 import io.isoproof.report.JunitXml;
+import io.isoproof.run.config.RunLaunch;
 import io.isoproof.run.config.ScheduleFormatter;
 import io.isoproof.run.config.TestFile;
 import io.isoproof.run.config.TestFileParser;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -114,6 +116,12 @@ final class RunCommand implements Callable<Integer> {
   @Nullable Path directory;
 
   @Option(
+      names = "--label",
+      paramLabel = "TEXT",
+      description = "Names this run in its reports, for example by the database's commit.")
+  @Nullable String label;
+
+  @Option(
       names = "--replay",
       paramLabel = "RUN",
       description = "Takes the duration, seed and faults from a run directory or a schedule file.")
@@ -184,8 +192,8 @@ final class RunCommand implements Callable<Integer> {
       parser.addScheduleFile(scheduleFile);
     }
     overrides.forEach((key, value) -> parser.addOverride("--set", key, value));
-    for (OptionSpec option :
-        requireNonNull(specification).commandLine().getParseResult().matchedOptions()) {
+    ParseResult arguments = requireNonNull(specification).commandLine().getParseResult();
+    for (OptionSpec option : arguments.matchedOptions()) {
       String key = KEY_BY_OPTION.get(option.longestName());
       if (key != null) {
         parser.addOverride(option.longestName(), key, option.getValue().toString());
@@ -196,6 +204,8 @@ final class RunCommand implements Callable<Integer> {
       ReplayGuard.requireSameDatabase(
           scheduleFile, test.configuration(), parser.listOverriddenKeys());
     }
-    return test;
+    String replayCommand = ReplayCommand.formatCommand(arguments, test.configuration());
+    return new TestFile(
+        test.configuration().withLaunch(new RunLaunch(label, replayCommand)), test.localSettings());
   }
 }

@@ -1,6 +1,7 @@
 package io.isoproof.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.isoproof.run.outcome.ClusterOutcome;
 import io.isoproof.run.outcome.Coverage;
 import io.isoproof.run.outcome.RunEvidence;
 import io.isoproof.run.outcome.RunOutcome;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param outcome the keyword of an outcome, or {@code undecided}
  * @param coverage null if the cluster's cell has no result
  * @param proofs the paths of its proofs, if the run has several clusters
+ * @param options those that override the run's in this cluster
+ * @param server what the plugin reports about its servers, such as their version
  */
 public record ClusterRow(
     String name,
@@ -27,7 +31,9 @@ public record ClusterRow(
     @Nullable Coverage coverage,
     int nodeCount,
     long readNodeCount,
-    List<String> proofs) {
+    List<String> proofs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> options,
+    Map<String, String> server) {
   static List<ClusterRow> listRows(CheckReport report, RunEvidence evidence) {
     Map<String, List<String>> pathsByCluster = new HashMap<>();
     for (ProofFile file : report.listProofFiles()) {
@@ -35,19 +41,25 @@ public record ClusterRow(
         pathsByCluster.computeIfAbsent(name, _ -> new ArrayList<>()).add(file.path());
       }
     }
-    return evidence.clusters().stream()
-        .map(
-            cluster ->
-                new ClusterRow(
-                    cluster.name(),
-                    null,
-                    cluster.formatOutcome(),
-                    cluster.formatReason(),
-                    cluster.coverage(),
-                    cluster.nodeCount(),
-                    cluster.readNodeCount(),
-                    pathsByCluster.getOrDefault(cluster.name(), List.of())))
-        .toList();
+    List<Map<String, String>> options =
+        report.runLog().findRunStart().orElseThrow().configuration().database().clusterOptions();
+    List<ClusterRow> rows = new ArrayList<>();
+    for (ClusterOutcome cluster : evidence.clusters()) {
+      int clusterIndex = rows.size();
+      rows.add(
+          new ClusterRow(
+              cluster.name(),
+              null,
+              cluster.formatOutcome(),
+              cluster.formatReason(),
+              cluster.coverage(),
+              cluster.nodeCount(),
+              cluster.readNodeCount(),
+              pathsByCluster.getOrDefault(cluster.name(), List.of()),
+              new TreeMap<>(options.get(clusterIndex)),
+              new TreeMap<>(report.runLog().getServerFacts(clusterIndex))));
+    }
+    return rows;
   }
 
   /** Returns empty if the cluster is undecided. */

@@ -31,6 +31,9 @@ record DetailsMerger(RunManifest manifest, List<CellResult> cells) {
             streamValues(details -> details.run().startTimeMillis())
                 .min(Long::compare)
                 .orElse(null),
+            streamValues(details -> details.run().workloadStartTimeMillis())
+                .min(Long::compare)
+                .orElse(null),
             (int) sumValues(details -> details.run().coordinatorCount())),
         cells.stream().map(CellRow::describeCell).toList(),
         cells.stream().flatMap(this::listClusters).toList(),
@@ -105,7 +108,9 @@ record DetailsMerger(RunManifest manifest, List<CellResult> cells) {
       return cell.listClusterNames().stream()
           .map(
               name ->
-                  new ClusterRow(name, cellName, "unknown", reason, null, nodeCount, 0, List.of()));
+                  new ClusterRow(
+                      name, cellName, "unknown", reason, null, nodeCount, 0, List.of(), Map.of(),
+                      Map.of()));
     }
     return cell.findDetails().orElseThrow().clusters().stream()
         .map(
@@ -118,7 +123,9 @@ record DetailsMerger(RunManifest manifest, List<CellResult> cells) {
                     row.coverage(),
                     row.nodeCount(),
                     row.readNodeCount(),
-                    row.proofs().stream().map(cell::resolvePath).toList()));
+                    row.proofs().stream().map(cell::resolvePath).toList(),
+                    row.options(),
+                    row.server()));
   }
 
   /** A check has its worst status in any cell, and a cell without a result has not made it. */

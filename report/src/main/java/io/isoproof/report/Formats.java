@@ -39,7 +39,7 @@ public final class Formats {
   }
 
   /** Returns {@code argument} as one word of a POSIX shell command. */
-  static String quoteShellArgument(String argument) {
+  public static String quoteShellArgument(String argument) {
     return SHELL_WORD.matcher(argument).matches()
         ? argument
         : "'" + argument.replace("'", "'\\''") + "'";

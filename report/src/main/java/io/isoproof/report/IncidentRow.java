@@ -43,9 +43,12 @@ public record IncidentRow(int number, Incident incident, boolean namesClusters) 
   public String formatFault() {
     Incident.Fault fault = incident.fault();
     if (fault == null) {
-      return incident.continuous()
-          ? "continuously" + (incident.cluster() == null ? "" : ", also without a fault")
-          : incident.cluster() == null ? "" : "with no fault at that time";
+      boolean isRun = incident.cluster() != null;
+      return switch (incident.kind()) {
+        case CONTINUOUS -> isRun ? "continuously, also without a fault" : "continuously";
+        case SWEEP -> isRun ? "after the workload" : "";
+        case BURST, FAULT -> isRun ? "with no fault at that time" : "";
+      };
     }
     Long endMillis = fault.endMillis();
     return "%s %s (%s), from %s%s"
@@ -65,9 +68,18 @@ public record IncidentRow(int number, Incident incident, boolean namesClusters) 
             + number
             + (namesClusters ? " in " + incident.cluster() : "")
             + ": "
-            + String.join("; ", listAnomalies()));
+            + listAnomalies().getFirst());
     String fault = formatFault();
     lines.add("Written " + formatPeriod() + (fault.isEmpty() ? "" : ", " + fault));
+    if (incident.anomalies().size() > 1) {
+      lines.add(
+          "Also "
+              + Formats.joinNames(
+                  incident.anomalies().stream()
+                      .skip(1)
+                      .map(other -> other.type() + " (" + Formats.formatCount(other.count()) + ")")
+                      .toList()));
+    }
     incident.proofs().stream().limit(1).forEach(path -> lines.add("Proof: " + path));
     return String.join("\n" + indent, lines);
   }

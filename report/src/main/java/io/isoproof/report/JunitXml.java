@@ -75,6 +75,7 @@ public final class JunitXml {
     properties.put("Outcome", report.formatOutcome());
     properties.putAll(report.describeAnomalyTotals());
     properties.putAll(report.describeRun());
+    properties.putAll(report.describeContext());
     return formatSuite(
         suiteName,
         report.findDetails().map(Timing::measureRun).orElse(Timing.UNKNOWN),

@@ -63,6 +63,11 @@ public interface Report {
     return findDetails().map(details -> details.run().name());
   }
 
+  /** Returns the run's label, database and replay command as texts, by their labels. */
+  default Map<String, String> describeContext() {
+    return findDetails().map(ContextFacts::describeContext).orElse(Map.of());
+  }
+
   default List<FaultRecord> listFaults() {
     return findDetails().map(RunDetails::listFaults).orElse(List.of());
   }

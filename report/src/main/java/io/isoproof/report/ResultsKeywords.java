@@ -30,6 +30,7 @@ final class ResultsKeywords {
     addEnum(module, CountUnit.class, Keywords::formatKeyword);
     addEnum(module, FaultEffect.class, Keywords::formatKeyword);
     addEnum(module, Incident.WriteTiming.class, Keywords::formatKeyword);
+    addEnum(module, Incident.Kind.class, Keywords::formatKeyword);
     return module;
   }
 

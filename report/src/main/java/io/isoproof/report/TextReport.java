@@ -7,6 +7,7 @@ import io.isoproof.checker.CheckStatistics;
 import io.isoproof.checker.Verdict;
 import io.isoproof.history.Gap;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.outcome.RunOutcome;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,11 @@ public final class TextReport {
       report.listHealthChecks().stream()
           .filter(check -> check.hasFailed() && !report.result().reason().contains(check.detail()))
           .forEach(check -> text.lines.add("  Failed " + check.name() + ": " + check.detail()));
+      if (report.getKind() != RunOutcome.Kind.VALID) {
+        report
+            .describeContext()
+            .forEach((label, fact) -> text.lines.add("  " + label + ": " + fact));
+      }
     }
     text.addIncidents(report.listIncidentRows());
     report.findLeadingProof().ifPresent(file -> text.addAnomaly(report, file, outputDirectory));

@@ -8,9 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Describes the {@link TransactionCounts} of a run. */
 public final class TransactionFacts {
+  private static final int MAX_LISTED_ERROR_COUNT = 3;
+
   private TransactionFacts() {}
 
   /** Returns texts by their labels. Clusters are named only if {@code namesClusters}. */
@@ -26,6 +29,9 @@ public final class TransactionFacts {
         "Commits by node",
         Formats.abbreviateList(
             sortNodes(counts).stream().map(TransactionFacts::formatNode).toList()));
+    if (!counts.errors().isEmpty()) {
+      facts.put("Errors other than conflicts", formatErrors(counts.errors()));
+    }
     List<String> clusters = counts.clustersWithoutReplicaReads();
     if (!clusters.isEmpty()) {
       facts.put(
@@ -54,6 +60,19 @@ public final class TransactionFacts {
         + " "
         + Formats.formatCount(shape.okCount())
         + (shape.conflictCount() == 0 ? "" : " (" + formatContention(shape) + " conflicts)");
+  }
+
+  private static String formatErrors(List<TransactionCounts.ErrorTotal> errors) {
+    int omittedCount = errors.size() - MAX_LISTED_ERROR_COUNT;
+    return errors.stream()
+            .limit(MAX_LISTED_ERROR_COUNT)
+            .map(
+                error ->
+                    error.kind().replace('\n', ' ')
+                        + " "
+                        + Formats.formatCount(error.countTransactions()))
+            .collect(Collectors.joining(", "))
+        + (omittedCount > 0 ? " and " + omittedCount + " more kinds" : "");
   }
 
   private static String formatNode(NodeTotal node) {

@@ -51,7 +51,7 @@ class IncidentReportTest {
                 """
             {"cluster": "c1",
              "anomalies": [{"type": "G1a", "count": 2, "exact": true, "counts-by-node": {"n1": 2}}],
-             "start-millis": 20000, "end-millis": 22000, "continuous": false,
+             "start-millis": 20000, "end-millis": 22000, "kind": "fault",
              "fault": {"id": 2, "description": "partition (isolate) n1", "start-millis": 19000,
                        "end-millis": 24000, "writes": "during"},
              "proofs": ["proofs/G1a-1.json"]}

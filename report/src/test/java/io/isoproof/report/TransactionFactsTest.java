@@ -11,6 +11,7 @@ import io.isoproof.run.outcome.TransactionCounts.NodeTotal;
 import io.isoproof.run.outcome.TransactionCounts.ShapeTotal;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.workload.WorkerCounts;
+import io.isoproof.workload.WorkerCounts.ErrorCounts;
 import io.isoproof.workload.WorkerCounts.NodeCounts;
 import io.isoproof.workload.WorkerCounts.ShapeCounts;
 import java.io.IOException;
@@ -40,12 +41,43 @@ class TransactionFactsTest {
             700,
             List.of(),
             List.of(new ShapeCounts(0, 700, 250, 40, 10)),
-            List.of(new NodeCounts("n3", 100, replicaOkCount), new NodeCounts("n1", 600, 0)));
+            List.of(new NodeCounts("n3", 100, replicaOkCount), new NodeCounts("n1", 600, 0)),
+            List.of(new ErrorCounts("<b>", 4, 10), new ErrorCounts("refused", 36, 0)));
     return new RunFixture("id", configuration, new Placement(List.of(), List.of()))
         .addRecord(new CountsRecorded(0, counts))
         .addRecord(new CountsRecorded(1, counts))
         .addTransactions(RunFixture.SERIAL)
         .writeReport(directory);
+  }
+
+  @Test
+  void everyFormatHasTheErrorsByKind() throws IOException {
+    CheckReport report = writeReport("primary", 0);
+
+    assertThat(TextReport.formatReport(report, directory))
+        .contains("Errors other than conflicts: refused 72, <b> 28\n");
+    assertThat(ResultsJson.readResults(directory).details().workload().errors())
+        .containsExactly(
+            new TransactionCounts.ErrorTotal("refused", 72, 0),
+            new TransactionCounts.ErrorTotal("<b>", 8, 20));
+    assertThat(Jsoup.parse(directory.resolve("report.html")).select("#errors tbody tr").eachText())
+        .containsExactly("refused 72 0", "<b> 8 20");
+  }
+
+  @Test
+  void plotOfPrimariesOmitsAReplica() throws IOException {
+    writeReport("replicas", 100);
+
+    JsonNode plot =
+        new ObjectMapper()
+            .readTree(
+                Jsoup.parse(directory.resolve("report.html"))
+                    .select("#timeline")
+                    .attr("data-plots"))
+            .at("/plots/0");
+    assertThat(plot.get("title").asText()).startsWith("Primaries");
+    assertThat(plot.get("series").findValuesAsText("label")).containsExactly("n1");
+    assertThat(plot.at("/series/0/values").toString()).startsWith("[0.0,null,");
   }
 
   @Test
@@ -97,15 +129,18 @@ class TransactionFactsTest {
                 new TransactionCounts(
                     List.of(new ShapeTotal("hot", 10, 30, 0, 0)),
                     List.of(new NodeTotal("c1n1", 10, 4)),
-                    List.of()),
+                    List.of(),
+                    List.of(new TransactionCounts.ErrorTotal("timeout", 1, 2))),
                 new TransactionCounts(
                     List.of(new ShapeTotal("hot", 50, 10, 0, 0)),
                     List.of(new NodeTotal("c2n1", 50, 0)),
-                    List.of("c2"))));
+                    List.of("c2"),
+                    List.of(new TransactionCounts.ErrorTotal("timeout", 4, 0)))));
 
     Map<String, String> facts = TransactionFacts.describeCounts(merged, true);
 
     assertThat(facts)
+        .containsEntry("Errors other than conflicts", "timeout 7")
         .containsEntry("Commits by shape", "hot 60 (40.0% conflicts)")
         .containsEntry("Commits by node", "c2n1 50, c1n1 10 (4 as a replica)");
     assertThat(facts.get("Replicas")).startsWith("not tested in c2:");

@@ -5,7 +5,9 @@ import static io.isoproof.workload.WorkerCounts.INTERVAL_MILLIS;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
 import io.isoproof.history.Outcome;
+import io.isoproof.history.Texts;
 import io.isoproof.workload.WorkerCounts.AppendSpan;
+import io.isoproof.workload.WorkerCounts.ErrorCounts;
 import io.isoproof.workload.WorkerCounts.NodeCounts;
 import io.isoproof.workload.WorkerCounts.ShapeCounts;
 import java.util.ArrayList;
@@ -36,6 +38,11 @@ public final class ActivityTracker {
   /** A longer interval between two records means that the process was suspended. */
   private static final long MAX_TIMELY_INTERVAL_MILLIS = 1_250;
 
+  /** These two bound the size of a record, whatever texts the plugin gives its errors. */
+  private static final int MAX_ERROR_KIND_COUNT = 8;
+
+  private static final int MAX_ERROR_KIND_LENGTH = 80;
+
   private static final long NO_COMMIT = Long.MIN_VALUE;
 
   private static final class ShapeCounter {
@@ -63,6 +70,7 @@ public final class ActivityTracker {
   private final List<AppendSpan> closedSpans = new ArrayList<>();
   private final Map<Integer, ShapeCounter> countersByShapeIndex = new HashMap<>();
   private final Map<String, NodeCounter> countersByNode = new HashMap<>();
+  private final Map<String, ErrorCounts> errorsByKind = new HashMap<>();
   private long recordStartMillis;
   private long transactionCount;
   private long readOkCount;
@@ -108,6 +116,19 @@ public final class ActivityTracker {
     readOkCount += hasRead(transaction) ? 1 : 0;
     if (!transaction.isReadOnly()) {
       addAppendCommit(readWorkloadMillis());
+    }
+  }
+
+  /** Counts the error of a transaction that was just added, unless it is a conflict. */
+  public synchronized void addError(String error, Result result) {
+    if (result == Result.FAIL || result == Result.INDETERMINATE) {
+      String kind = Texts.truncateText(error, MAX_ERROR_KIND_LENGTH);
+      if (errorsByKind.size() >= MAX_ERROR_KIND_COUNT && !errorsByKind.containsKey(kind)) {
+        kind = ErrorCounts.OTHER_KIND;
+      }
+      int failCount = result == Result.FAIL ? 1 : 0;
+      errorsByKind.merge(
+          kind, new ErrorCounts(kind, failCount, 1L - failCount), ErrorCounts::addCounts);
     }
   }
 
@@ -162,7 +183,8 @@ public final class ActivityTracker {
                 .toList(),
             countersByNode.entrySet().stream()
                 .map(entry -> entry.getValue().toCounts(entry.getKey()))
-                .toList());
+                .toList(),
+            List.copyOf(errorsByKind.values()));
     recordStartMillis = nowMillis;
     wasRecording = isRecording;
     transactionCount = 0;
@@ -170,6 +192,7 @@ public final class ActivityTracker {
     closedSpans.clear();
     countersByShapeIndex.clear();
     countersByNode.clear();
+    errorsByKind.clear();
     return Optional.of(counts).filter(_ -> counts.runningMillis() + counts.transactionCount() > 0);
   }
 

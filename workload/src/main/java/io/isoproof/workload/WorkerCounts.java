@@ -5,6 +5,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import io.isoproof.transport.Json;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The transactions of the workload that one worker process ended in about one second. It is a
@@ -17,6 +20,7 @@ import java.util.List;
  *     to run transactions
  * @param transactionCount the transactions of every outcome
  * @param readOkCount the committed transactions that have a read
+ * @param errors those of the transactions that did not commit, except conflicts
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record WorkerCounts(
@@ -27,7 +31,33 @@ public record WorkerCounts(
     long readOkCount,
     List<AppendSpan> appendSpans,
     List<ShapeCounts> shapes,
-    List<NodeCounts> nodes) {
+    List<NodeCounts> nodes,
+    List<ErrorCounts> errors) {
+  public WorkerCounts {
+    errors = Objects.requireNonNullElse(errors, List.of());
+  }
+
+  public WorkerCounts(
+      long startMillis,
+      long endMillis,
+      long runningMillis,
+      long transactionCount,
+      long readOkCount,
+      List<AppendSpan> appendSpans,
+      List<ShapeCounts> shapes,
+      List<NodeCounts> nodes) {
+    this(
+        startMillis,
+        endMillis,
+        runningMillis,
+        transactionCount,
+        readOkCount,
+        appendSpans,
+        shapes,
+        nodes,
+        List.of());
+  }
+
   /** The length of a record, and the shortest gap between commits that is always detected. */
   public static final long INTERVAL_MILLIS = 1_000;
 
@@ -67,6 +97,26 @@ public record WorkerCounts(
     public NodeCounts addCounts(NodeCounts other) {
       return new NodeCounts(node, okCount + other.okCount, replicaOkCount + other.replicaOkCount);
     }
+  }
+
+  /** The transactions that ended with one kind of error. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  public record ErrorCounts(String kind, long failCount, long indeterminateCount) {
+    /** The kind of the errors beyond a limit on the number of kinds. */
+    public static final String OTHER_KIND = "other errors";
+
+    public ErrorCounts addCounts(ErrorCounts other) {
+      return new ErrorCounts(
+          kind, failCount + other.failCount, indeterminateCount + other.indeterminateCount);
+    }
+  }
+
+  /** Returns the nodes that committed a transaction other than as a replica. */
+  public Set<String> selectPrimaries() {
+    return nodes.stream()
+        .filter(node -> node.okCount > node.replicaOkCount)
+        .map(NodeCounts::node)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the last time at which the process is known to have run. */

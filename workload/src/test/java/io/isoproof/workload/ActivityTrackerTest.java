@@ -7,6 +7,7 @@ import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
 import io.isoproof.workload.ActivityTracker.Result;
 import io.isoproof.workload.WorkerCounts.AppendSpan;
+import io.isoproof.workload.WorkerCounts.ErrorCounts;
 import io.isoproof.workload.WorkerCounts.NodeCounts;
 import io.isoproof.workload.WorkerCounts.ShapeCounts;
 import java.util.List;
@@ -72,8 +73,28 @@ class ActivityTrackerTest {
                 List.of(new NodeCounts("n1", 2, 0), new NodeCounts("n2", 1, 1))));
     assertThat(counts.encodeJson())
         .isEqualTo(
-            "[1000,2000,1000,6,1,[[1100,1901,2]],[[0,2,1,0,0],[2,1,0,1,1]],[[\"n1\",2,0],[\"n2\",1,1]]]");
+            "[1000,2000,1000,6,1,[[1100,1901,2]],[[0,2,1,0,0],[2,1,0,1,1]],[[\"n1\",2,0],[\"n2\",1,1]],[]]");
     assertThat(WorkerCounts.decodeJson(counts.encodeJson())).isEqualTo(counts);
+  }
+
+  @Test
+  void errorsOtherThanConflictsAreCountedInBoundedKinds() {
+    tracker.addTransaction(createTransaction("n1", APPEND), 0, Result.FAIL);
+    tracker.addError("conflict", Result.CONFLICT);
+    tracker.addError("timeout", Result.FAIL);
+    for (int index = 0; index < 20; index++) {
+      tracker.addError("request " + index, Result.FAIL);
+      tracker.addError("timeout", Result.INDETERMINATE);
+    }
+
+    WorkerCounts counts =
+        WorkerCounts.decodeJson(takeCounts(1_000, true).orElseThrow().encodeJson());
+
+    assertThat(counts.errors())
+        .hasSize(9)
+        .contains(
+            new ErrorCounts("timeout", 1, 20), new ErrorCounts(ErrorCounts.OTHER_KIND, 13, 0));
+    assertThat(WorkerCounts.decodeJson("[0,1000,1000,0,0,[],[],[]]").errors()).isEmpty();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.coordinator.run.DatabaseAccess;
+import io.isoproof.history.Texts;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.state.RunDescription;
@@ -18,11 +19,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** The coordinator's calls into the database plugin, each on a thread of its own. Thread-safe. */
 final class PluginDatabaseAccess implements DatabaseAccess {
+  private static final int MAX_FACT_LENGTH = 2_000;
+
   private final DatabasePlugin plugin;
 
   /** Has only the options of scope TEST. */
@@ -136,6 +140,16 @@ final class PluginDatabaseAccess implements DatabaseAccess {
     return startClusterCall(
         index -> DatabaseHandles.setUpDatabase(databases.get(index), requiresOnePrimary),
         clusterIndex);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> describeServer(int clusterIndex) {
+    return SystemScheduler.startBlockingCall(
+        () -> {
+          Map<String, String> facts = new TreeMap<>(databases.get(clusterIndex).describeServer());
+          facts.replaceAll((_, value) -> Texts.truncateText(redactSecrets(value), MAX_FACT_LENGTH));
+          return facts;
+        });
   }
 
   @Override

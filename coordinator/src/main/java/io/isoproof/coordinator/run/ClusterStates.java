@@ -1,7 +1,9 @@
 package io.isoproof.coordinator.run;
 
+import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.run.log.ClusterStartEnded;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.ServerDescribed;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,6 +54,19 @@ public final class ClusterStates {
         .appendRecord(
             new ClusterStartEnded(context.getWallTimeMillis(), clusterIndex, null),
             () -> startedIndexes.set(clusterIndex, !hasFailed(clusterIndex)));
+    context
+        .loop()
+        .handleCompletion(
+            context.database().describeServer(clusterIndex),
+            facts ->
+                context
+                    .log()
+                    .appendRecord(
+                        new ServerDescribed(context.getWallTimeMillis(), clusterIndex, facts)),
+            error ->
+                context.printMessage(
+                    "the report will lack the database's version: "
+                        + context.database().redactSecrets(EventLoop.describeError(error))));
   }
 
   public void logFailure(int clusterIndex, String failure) {

@@ -4,6 +4,7 @@ import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The coordinator's calls into the database plugin. A future may never complete. */
@@ -28,6 +29,9 @@ public interface DatabaseAccess {
   CompletableFuture<Boolean> checkReadiness(Node node);
 
   CompletableFuture<Boolean> setUpCluster(int clusterIndex);
+
+  /** Returns the plugin's facts about the cluster's servers, without secrets. */
+  CompletableFuture<Map<String, String>> describeServer(int clusterIndex);
 
   CompletableFuture<Boolean> tearDownDatabase();
 

@@ -5,6 +5,7 @@ import io.isoproof.api.Node;
 import io.isoproof.coordinator.run.DatabaseAccess;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A coordinator's plugin calls. Some readiness checks of a node that is not ready never return. */
@@ -74,6 +75,11 @@ record SimulatedDatabaseAccess(
     return databases.get(clusterIndex).setUpTables(coordinator)
         ? answerLater(true)
         : coordinator.simulator.failLater(100);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> describeServer(int clusterIndex) {
+    return new CompletableFuture<>(); // No step of a run may wait for it.
   }
 
   @Override

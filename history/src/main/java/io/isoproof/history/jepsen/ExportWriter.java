@@ -20,6 +20,7 @@ final class ExportWriter implements AutoCloseable {
   private static final int BATCH_WEIGHT = 150_000;
 
   private final OperationFormatter formatter;
+  private final NemesisOperations nemesis;
   private final OutputStream output;
   private final int threadCount;
   private final ExecutorService formatExecutor;
@@ -30,7 +31,12 @@ final class ExportWriter implements AutoCloseable {
   private long batchWeight;
   private long operationCount;
 
-  ExportWriter(OperationFormatter formatter, OutputStream output, int threadCount) {
+  ExportWriter(
+      OperationFormatter formatter,
+      NemesisOperations nemesis,
+      OutputStream output,
+      int threadCount) {
+    this.nemesis = nemesis;
     this.formatter = formatter;
     this.output = output;
     this.threadCount = threadCount;
@@ -43,6 +49,7 @@ final class ExportWriter implements AutoCloseable {
   }
 
   void writeOperation(ExportedOperation operation) {
+    writeNemesisUpTo(operation.transaction().wallStartMicros());
     batch.add(operation);
     batchWeight += operation.transaction().weight();
     if (batchWeight >= BATCH_WEIGHT) {
@@ -51,6 +58,7 @@ final class ExportWriter implements AutoCloseable {
   }
 
   void endHistory() {
+    writeNemesisUpTo(Long.MAX_VALUE);
     submitBatch();
     submitText(formatter::formatFooter);
     pendingWrites.awaitTasks(0);
@@ -60,6 +68,14 @@ final class ExportWriter implements AutoCloseable {
   public void close() {
     formatExecutor.close();
     writeExecutor.close();
+  }
+
+  private void writeNemesisUpTo(long wallMicros) {
+    while (nemesis.hasOperationUpTo(wallMicros)) {
+      submitBatch();
+      byte[] text = nemesis.takeOperation(operationCount++);
+      submitText(() -> text);
+    }
   }
 
   private void submitBatch() {

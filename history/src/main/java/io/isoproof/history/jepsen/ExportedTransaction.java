@@ -15,6 +15,7 @@ record ExportedTransaction(
     long process,
     long earliestStart,
     long latestEnd,
+    long wallStartMicros,
     long weight,
     Supplier<RecordedTransaction> decoder) {
   private static final int FIXED_FIELD_WEIGHT = 16;
@@ -28,6 +29,7 @@ record ExportedTransaction(
         block.getProcesses()[row],
         block.getEarliestStarts()[row],
         block.getLatestEnds()[row],
+        block.getWallStartMicros()[row],
         computeWeight(block, row),
         () -> rows.get(row));
   }
@@ -39,7 +41,8 @@ record ExportedTransaction(
   /** Returns a copy that does not reference the other transactions of the block. */
   ExportedTransaction detachFromBlock() {
     RecordedTransaction recorded = decodeTransaction();
-    return new ExportedTransaction(rank, process, earliestStart, latestEnd, weight, () -> recorded);
+    return new ExportedTransaction(
+        rank, process, earliestStart, latestEnd, wallStartMicros, weight, () -> recorded);
   }
 
   /** Returns a detached copy with the reads that this digest denotes, which it loads lazily. */
@@ -51,6 +54,7 @@ record ExportedTransaction(
         process,
         earliestStart,
         latestEnd,
+        wallStartMicros,
         weight + digests.estimateValueCount(rank),
         () -> digests.expandTransaction(digestRank, recorded));
   }

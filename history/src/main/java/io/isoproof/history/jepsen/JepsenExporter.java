@@ -57,17 +57,38 @@ public final class JepsenExporter {
       JepsenFormat format,
       OutputStream output)
       throws IOException {
+    return exportHistory(history, filter, controlRecords, List.of(), format, output);
+  }
+
+  /**
+   * As the other overloads, with {@code faults} as nemesis operations, which a {@link
+   * JepsenHistory} skips.
+   */
+  public static long exportHistory(
+      HistorySource history,
+      ExportFilter filter,
+      List<String> controlRecords,
+      List<ExportedFault> faults,
+      JepsenFormat format,
+      OutputStream output)
+      throws IOException {
     try (DigestExpander digests = new DigestExpander(history)) {
-      return new JepsenExporter(history, digests, filter)
-          .writeHistory(controlRecords, format, output);
+      JepsenExporter exporter = new JepsenExporter(history, digests, filter);
+      NemesisOperations nemesis =
+          new NemesisOperations(history, format, faults, filter, exporter.plan.getOriginMicros());
+      return exporter.writeHistory(controlRecords, nemesis, format, output);
     }
   }
 
-  private long writeHistory(List<String> controlRecords, JepsenFormat format, OutputStream output)
+  private long writeHistory(
+      List<String> controlRecords,
+      NemesisOperations nemesis,
+      JepsenFormat format,
+      OutputStream output)
       throws IOException {
     OperationFormatter formatter =
         new OperationFormatter(history, format, selector, plan.getOriginMicros());
-    try (ExportWriter writer = new ExportWriter(formatter, output, threadCount)) {
+    try (ExportWriter writer = new ExportWriter(formatter, nemesis, output, threadCount)) {
       writer.beginHistory(listMarkers(controlRecords));
       mergeBlocks(
           new OperationMerger(new ProcessAllocator(plan.getMaxProcess()), writer::writeOperation));

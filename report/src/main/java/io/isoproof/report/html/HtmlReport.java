@@ -27,6 +27,9 @@ public final class HtmlReport {
     SamplePlots samples =
         new SamplePlots(WorkloadSampler.listSamples(report.runLog(), history), axis);
     plots.add(AnomalyPlot.createPlot(report, axis));
+    if (report.isRun()) {
+      plots.add(PrimaryPlot.createPlot(report));
+    }
     plots.addAll(samples.createWorkloadPlots());
     plots.add(ClockPlot.createPlot(history.getClockMeasurements(), axis));
     plots.addAll(samples.createRecorderPlots());

@@ -17,7 +17,7 @@ public record Plot(String title, Style style, List<Double> times, List<Series> s
     LOGARITHMIC,
     /** Values that hold until the next point. */
     STEPS,
-    /** One row of markers for each series, whose values are its row index. */
+    /** One row of bars for each series, whose values are its row index. */
     MARKERS
   }
 

@@ -27,9 +27,8 @@ public record ReportPage(
 
   public String getName() {
     return report
-        .runLog()
-        .findRunStart()
-        .map(start -> start.configuration().name())
+        .findDetails()
+        .map(details -> details.run().formatTitle())
         .orElse(report.historyPath());
   }
 

@@ -19,6 +19,7 @@ import java.util.Optional;
 public record RunSummary(
     String directoryName,
     String testName,
+    String title,
     long startMillis,
     String verdict,
     long transactionCount,
@@ -32,6 +33,7 @@ public record RunSummary(
     return new RunSummary(
         directoryName,
         details.map(value -> value.run().name()).orElse(""),
+        details.map(value -> value.run().formatTitle()).orElse(""),
         details.map(value -> value.run().startTimeMillis()).orElse(defaultStartMillis),
         Keywords.formatKeyword(
             results.verdict() == Verdict.VALID ? results.outcome() : results.verdict()),
@@ -43,7 +45,7 @@ public record RunSummary(
   }
 
   static RunSummary createUnfinished(String directoryName, long startMillis) {
-    return new RunSummary(directoryName, "", startMillis, UNFINISHED, 0, List.of(), 0);
+    return new RunSummary(directoryName, "", "", startMillis, UNFINISHED, 0, List.of(), 0);
   }
 
   /** Returns whether the absence of an anomaly type from this run is evidence. */

@@ -101,7 +101,7 @@ function getStyleOptions(plot) {
         height: 50 + 32 * plot.series.length,
         scale: { dir: -1, range: [-0.8, plot.series.length - 0.7] },
         axis: { incrs: [1], space: 1, values: (_, splits) => splits.map(() => "") },
-        series: { paths: () => null, points: { show: true, size: 9, fill: getColor("red") } },
+        series: { width: 8 },
         draw: [drawRowLabels],
       };
     default:

@@ -50,7 +50,8 @@ public record CellConfiguration(
         selectFaults(),
         run.timeouts(),
         run.health(),
-        run.maxLostCount());
+        run.maxLostCount(),
+        run.launch());
   }
 
   private WorkloadSection selectWorkload() {

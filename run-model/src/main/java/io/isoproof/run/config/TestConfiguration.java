@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a run tests. It is stored with the history and sent over the network, so it holds no secret,
- * command or path: those are in {@link LocalSettings}.
+ * and no command or path that a process uses: those are in {@link LocalSettings}.
  *
  * @param durability whether the run ends with the final sweep, which detects lost writes
  * @param sweepAllNodes whether the sweep reads every key on every node, not only the recent keys
@@ -43,7 +43,8 @@ public record TestConfiguration(
     ScheduleOptions faults,
     Timeouts timeouts,
     HealthSection health,
-    @Nullable Integer maxLostCount) {
+    @Nullable Integer maxLostCount,
+    RunLaunch launch) {
   public static final String CHECKER_NAME = "checker";
   public static final String COORDINATOR_NAME = "coordinator";
   static final String RECORDER_PREFIX = "r";
@@ -51,6 +52,41 @@ public record TestConfiguration(
 
   public TestConfiguration {
     health = requireNonNullElse(health, HealthSection.NONE); // Release 0.1.0 had no health checks.
+    launch = requireNonNullElse(launch, RunLaunch.UNKNOWN);
+  }
+
+  /** Creates the configuration of a test file. */
+  public TestConfiguration(
+      String name,
+      Duration duration,
+      long seed,
+      List<ConsistencyModel> consistencyModels,
+      boolean durability,
+      boolean sweepAllNodes,
+      boolean failFast,
+      DatabaseSection database,
+      WorkloadSection workload,
+      RecordingSection recording,
+      ScheduleOptions faults,
+      Timeouts timeouts,
+      HealthSection health,
+      @Nullable Integer maxLostCount) {
+    this(
+        name,
+        duration,
+        seed,
+        consistencyModels,
+        durability,
+        sweepAllNodes,
+        failFast,
+        database,
+        workload,
+        recording,
+        faults,
+        timeouts,
+        health,
+        maxLostCount,
+        RunLaunch.UNKNOWN);
   }
 
   /**
@@ -238,7 +274,11 @@ public record TestConfiguration(
   }
 
   public TestConfiguration withFaults(ScheduleOptions newFaults) {
-    return withSections(newFaults, timeouts);
+    return withSections(newFaults, timeouts, launch);
+  }
+
+  public TestConfiguration withLaunch(RunLaunch newLaunch) {
+    return withSections(faults, timeouts, newLaunch);
   }
 
   public TestConfiguration withCheckTimeout(Duration checkTimeout) {
@@ -253,10 +293,12 @@ public record TestConfiguration(
             timeouts.settle(),
             timeouts.sweep(),
             timeouts.reread(),
-            checkTimeout));
+            checkTimeout),
+        launch);
   }
 
-  private TestConfiguration withSections(ScheduleOptions newFaults, Timeouts newTimeouts) {
+  private TestConfiguration withSections(
+      ScheduleOptions newFaults, Timeouts newTimeouts, RunLaunch newLaunch) {
     return new TestConfiguration(
         name,
         duration,
@@ -271,7 +313,8 @@ public record TestConfiguration(
         newFaults,
         newTimeouts,
         health,
-        maxLostCount);
+        maxLostCount,
+        newLaunch);
   }
 
   /** Returns how many of the machines that have nodes a run may lose, and still pass. */

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param anomalies the most direct type first, and then the most frequent
  * @param startMillis no write started earlier. Null if their times are unknown, as is {@code
  *     endMillis}
- * @param continuous whether these types occur in most of the run, also without a fault
- * @param fault a correlation in time, which does not show a cause
+ * @param fault null unless {@code kind} is FAULT. It is a correlation in time, which does not show
+ *     a cause
  * @param proofs the paths of its examples, in the order of {@code anomalies}
  */
 public record Incident(
@@ -23,7 +23,7 @@ public record Incident(
     List<Anomalies> anomalies,
     @Nullable Long startMillis,
     @Nullable Long endMillis,
-    boolean continuous,
+    Kind kind,
     @Nullable Fault fault,
     List<String> proofs) {
   /** Lost writes, then other direct anomalies, then cycles. Among each, the largest is first. */
@@ -58,6 +58,18 @@ public record Incident(
       @Nullable Long endMillis,
       WriteTiming writes) {}
 
+  /** What an incident's writes have in common. */
+  public enum Kind {
+    /** They are near one fault. */
+    FAULT,
+    /** Their types occur in most of the run, also without a fault. */
+    CONTINUOUS,
+    /** They are near each other, and not near a fault. */
+    BURST,
+    /** They are a burst after the workload, when only the final sweep writes. */
+    SWEEP
+  }
+
   /** The time of an incident's writes, relative to its fault. */
   public enum WriteTiming {
     BEFORE,
@@ -66,7 +78,7 @@ public record Incident(
   }
 
   public Incident withProofs(List<String> paths) {
-    return new Incident(cluster, anomalies, startMillis, endMillis, continuous, fault, paths);
+    return new Incident(cluster, anomalies, startMillis, endMillis, kind, fault, paths);
   }
 
   private int computeTypeRank() {

@@ -56,7 +56,7 @@ public final class Incidents {
                               group ->
                                   new Entry(
                                       group,
-                                      group.createIncident(cluster, period.startMillis()),
+                                      group.createIncident(cluster, period),
                                       new ArrayList<>()))
                           .toList());
             });

@@ -37,7 +37,8 @@ record IntervalGroup(
   }
 
   /** Returns the incident without its proofs. */
-  Incident createIncident(@Nullable String cluster, long originMillis) {
+  Incident createIncident(@Nullable String cluster, WorkloadPeriod period) {
+    long originMillis = period.startMillis();
     return new Incident(
         cluster,
         intervals.stream()
@@ -49,7 +50,7 @@ record IntervalGroup(
             .toList(),
         hasTime() ? Math.max(0, findStartSecond() * 1000 - originMillis) : null,
         hasTime() ? findEndSecond() * 1000 - originMillis : null,
-        continuous,
+        classifyKind(period),
         disruption == null
             ? null
             : new Incident.Fault(
@@ -61,6 +62,18 @@ record IntervalGroup(
                     : disruption.endMillis() - originMillis,
                 classifyWrites(disruption)),
         List.of());
+  }
+
+  private Incident.Kind classifyKind(WorkloadPeriod period) {
+    if (disruption != null) {
+      return Incident.Kind.FAULT;
+    }
+    if (continuous) {
+      return Incident.Kind.CONTINUOUS;
+    }
+    return findStartSecond() * 1000 > period.endMillis()
+        ? Incident.Kind.SWEEP
+        : Incident.Kind.BURST;
   }
 
   /** An interval that contains the start of the fault does not show a write during it. */

@@ -3,6 +3,7 @@ package io.isoproof.run.log;
 import io.isoproof.history.ControlRecord;
 import io.isoproof.run.log.ControlRecord.CountsRecorded;
 import io.isoproof.workload.WorkerCounts;
+import io.isoproof.workload.WorkerCounts.ErrorCounts;
 import io.isoproof.workload.WorkerCounts.NodeCounts;
 import io.isoproof.workload.WorkerCounts.ShapeCounts;
 import java.util.ArrayList;
@@ -58,13 +59,16 @@ final class CountsDecoder {
   private static boolean canMerge(WorkerCounts first, WorkerCounts second) {
     return first.startMillis() + first.runningMillis() == second.startMillis()
         && (first.transactionCount() > 0) == (second.transactionCount() > 0)
-        && (first.readOkCount() > 0) == (second.readOkCount() > 0);
+        && (first.readOkCount() > 0) == (second.readOkCount() > 0)
+        && first.selectPrimaries().equals(second.selectPrimaries());
   }
 
   private static WorkerCounts mergeCounts(List<WorkerCounts> group) {
     Map<Integer, ShapeCounts> shapes = new TreeMap<>();
     Map<String, NodeCounts> nodes = new TreeMap<>();
+    Map<String, ErrorCounts> errors = new TreeMap<>();
     for (WorkerCounts counts : group) {
+      counts.errors().forEach(error -> errors.merge(error.kind(), error, ErrorCounts::addCounts));
       counts
           .shapes()
           .forEach(shape -> shapes.merge(shape.shapeIndex(), shape, ShapeCounts::addCounts));
@@ -78,6 +82,7 @@ final class CountsDecoder {
         group.stream().mapToLong(WorkerCounts::readOkCount).sum(),
         group.stream().flatMap(counts -> counts.appendSpans().stream()).toList(),
         List.copyOf(shapes.values()),
-        List.copyOf(nodes.values()));
+        List.copyOf(nodes.values()),
+        List.copyOf(errors.values()));
   }
 }

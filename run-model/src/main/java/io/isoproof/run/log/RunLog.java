@@ -52,6 +52,7 @@ public final class RunLog {
   private final NodeTimeline nodeTimeline = new NodeTimeline();
   private final MachineLog machines = new MachineLog();
   private final Map<Integer, ClusterStartEnded> startsByClusterIndex = new HashMap<>();
+  private final Map<Integer, Map<String, String>> serverFactsByClusterIndex = new HashMap<>();
   private final List<MetricsSample> samples = new ArrayList<>();
 
   private final LoggedFaults faults = new LoggedFaults();
@@ -62,6 +63,7 @@ public final class RunLog {
   private final LegacyRecords legacyRecords = new LegacyRecords(this::applyRecord);
   private ControlRecord.@Nullable DurabilityUndecided undecidedDurability;
   private @Nullable LogsRead logsRead;
+  private @Nullable Long workloadStartMillis;
   private long workloadMillis;
   private long maxWorkloadMillis = Long.MAX_VALUE;
   private int workloadSampleCount;
@@ -180,6 +182,8 @@ public final class RunLog {
           directoriesByAgent.put(location.agent(), location.directory());
       case MachineRecord machineRecord -> machines.applyRecord(machineRecord);
       case ClusterStartEnded end -> startsByClusterIndex.put(end.clusterIndex(), end);
+      case ServerDescribed server ->
+          serverFactsByClusterIndex.put(server.clusterIndex(), server.facts());
       case RecorderReplaced replacement -> recorderReplacements.add(replacement);
       case WorkerAssigned assignment -> workerAssignments.add(assignment);
       case CountsRecorded recorded -> counts.add(recorded);
@@ -197,6 +201,9 @@ public final class RunLog {
         samples.add(sample);
         progressTimeMillis = sample.timeMillis();
         if (getLastPhase() == RunPhase.RUNNING) {
+          if (workloadStartMillis == null && coordinatorStarts.size() == 1) {
+            workloadStartMillis = sample.timeMillis() - sample.elapsedMillis();
+          }
           healTimes.addSample(sample);
           workloadMillis = sample.elapsedMillis();
           workloadSampleCount = samples.size();
@@ -245,12 +252,18 @@ public final class RunLog {
     return Collections.unmodifiableList(phases);
   }
 
-  /** Returns the wall time at which the workload started, or else the run. */
+  /**
+   * Returns the wall time of 0 on the axis of {@link MetricsSample#elapsedMillis} and of the
+   * schedule, or else the nearest logged one.
+   */
   public Optional<Long> findWorkloadStartMillis() {
-    return phases.stream()
-        .filter(phase -> phase.phase() == RunPhase.RUNNING)
-        .map(PhaseStarted::timeMillis)
-        .findFirst()
+    return Optional.ofNullable(workloadStartMillis)
+        .or(
+            () ->
+                phases.stream()
+                    .filter(phase -> phase.phase() == RunPhase.RUNNING)
+                    .map(PhaseStarted::timeMillis)
+                    .findFirst())
         .or(() -> findRunStart().map(CoordinatorStarted::timeMillis));
   }
 
@@ -299,6 +312,11 @@ public final class RunLog {
   public Optional<String> findStartFailure(int clusterIndex) {
     return Optional.ofNullable(startsByClusterIndex.get(clusterIndex))
         .map(ClusterStartEnded::failure);
+  }
+
+  /** Returns the facts of the cluster's {@link ServerDescribed}, or none. */
+  public Map<String, String> getServerFacts(int clusterIndex) {
+    return serverFactsByClusterIndex.getOrDefault(clusterIndex, Map.of());
   }
 
   public Map<String, String> getDirectoriesByAgent() {

@@ -6,15 +6,18 @@ import io.isoproof.checker.Checker;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.digest.ReleasedDigests;
 import io.isoproof.history.jepsen.ExportFilter;
+import io.isoproof.history.jepsen.ExportedFault;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.OrderScope;
 import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.ControlRecord;
+import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** Selects the control records without which an export could pass although its run does not. */
@@ -33,6 +36,23 @@ public final class ExportRecords {
       records.addAll(ReleasedDigests.selectRecords(history));
     }
     return records;
+  }
+
+  /** Returns the faults that took effect. */
+  public static List<ExportedFault> listFaults(HistorySource history) {
+    return RunLog.readFromHistory(history).getFaults().stream()
+        .filter(FaultRecord::effective)
+        .map(
+            fault ->
+                new ExportedFault(
+                    fault.id(),
+                    fault.specification().formatDescription(),
+                    1000 * fault.computeStartMillis(),
+                    1000
+                        * Objects.requireNonNullElse(
+                            fault.appliedAtMillis(), fault.computeStartMillis()),
+                    fault.healedAtMillis() == null ? null : 1000 * fault.healedAtMillis()))
+        .toList();
   }
 
   /**

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.checker.AnomalyCount;
 import io.isoproof.checker.CountUnit;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.run.schedule.Keywords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,13 +38,15 @@ class IntervalGrouperTest {
     addCounts(LOST_WRITE, "n2", 60, 70, 3);
     addCounts(G1C, "n3", 90, 91, 9_000);
     addCounts(G1A, "n3", 40, 41, 1);
+    addCounts(G1C, "n3", 110, 111, 1);
 
     assertThat(describeIncidents())
         .containsExactly(
             "60-70 DURING 2 [lost-write 30]",
             "20-25 DURING 1 [lost-write 10, G1c 500]",
             "40-41 burst [G1a 1]",
-            "90-91 burst [G1c 9000]");
+            "90-91 burst [G1c 9000]",
+            "110-111 sweep [G1c 1]");
   }
 
   @ParameterizedTest
@@ -191,13 +194,14 @@ class IntervalGrouperTest {
   }
 
   private List<Incident> listIncidents() {
-    return new IntervalGrouper(new WorkloadPeriod(0, durationSeconds * 1000), disruptions)
+    WorkloadPeriod period = new WorkloadPeriod(0, durationSeconds * 1000);
+    return new IntervalGrouper(period, disruptions)
             .groupIntervals(
                 counts.stream()
                     .flatMap(count -> CountedInterval.splitCount(count).stream())
                     .toList())
             .stream()
-            .map(group -> group.createIncident("c1", 0))
+            .map(group -> group.createIncident("c1", period))
             .sorted(Incident.ORDER)
             .toList();
   }
@@ -213,7 +217,7 @@ class IntervalGrouperTest {
                             : incident.startMillis() / 1000 + "-" + incident.endMillis() / 1000,
                         incident.fault() != null
                             ? incident.fault().writes() + " " + incident.fault().id()
-                            : incident.continuous() ? "continuous" : "burst",
+                            : Keywords.formatKeyword(incident.kind()),
                         incident.anomalies().stream()
                             .map(part -> part.type() + " " + part.count())
                             .toList()))

@@ -25,10 +25,17 @@ final class ActivityRecorder {
   }
 
   /** Does nothing before or after the workload. */
-  void countTransaction(Transaction transaction, int shapeIndex, ActivityTracker.Result result) {
+  void countTransaction(
+      Transaction transaction,
+      int shapeIndex,
+      ActivityTracker.Result result,
+      @Nullable String error) {
     ActivityTracker currentTracker = tracker;
     if (isCounting && currentTracker != null) {
       currentTracker.addTransaction(transaction, shapeIndex, result);
+      if (error != null) {
+        currentTracker.addError(error, result);
+      }
     }
   }
 

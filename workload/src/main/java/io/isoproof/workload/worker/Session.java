@@ -272,7 +272,7 @@ final class Session {
     call.recorder().accept(invocation, completion);
     if (invocation.sweepKind == SweepKind.NONE) {
       context.countTransaction(
-          call.transaction(), ActivityTracker.Result.fromOutcome(outcome, isConflict));
+          call.transaction(), ActivityTracker.Result.fromOutcome(outcome, isConflict), error);
     }
     if (outcome == Outcome.INDETERMINATE) {
       // The transaction may still commit, so later ones do not follow it in process order.

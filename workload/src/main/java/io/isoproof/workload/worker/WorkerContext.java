@@ -17,6 +17,7 @@ import io.isoproof.workload.generator.UniqueNumbers;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /** What the workers of one process share. Every member is thread-safe. */
 final class WorkerContext {
@@ -76,10 +77,11 @@ final class WorkerContext {
   /**
    * Counts {@code transaction} toward coverage, unless it is the marker or follows the workload.
    */
-  void countTransaction(Transaction transaction, ActivityTracker.Result result) {
+  void countTransaction(
+      Transaction transaction, ActivityTracker.Result result, @Nullable String error) {
     int shapeIndex = keyLayout.findShapeIndex(transaction.getOperations().getFirst().key());
     if (shapeIndex != KeyLayout.NO_SHAPE) {
-      activity.countTransaction(transaction, shapeIndex, result);
+      activity.countTransaction(transaction, shapeIndex, result, error);
     }
   }
 

@@ -122,6 +122,14 @@ public final class CommonOptions {
         .reduce((_, last) -> last);
   }
 
+  /** Returns the result of {@link io.isoproof.api.Database#describeServer}. */
+  public static Map<String, String> describeServer(Cluster cluster, String version) {
+    String arguments = cluster.options().getOrDefault(SERVER_ARGUMENTS, "").strip();
+    return arguments.isEmpty()
+        ? Map.of(VERSION, version)
+        : Map.of(VERSION, version, SERVER_ARGUMENTS, arguments);
+  }
+
   /** Throws IllegalArgumentException if {@code logRedirection} is found in the arguments. */
   public static List<String> getServerArguments(Cluster cluster, Pattern logRedirection) {
     String text = cluster.options().getOrDefault(SERVER_ARGUMENTS, "").strip();

@@ -32,6 +32,7 @@ public final class SqlDatabase implements Database {
     SPLIT_READS
   }
 
+  private final Cluster cluster;
   private final List<Node> nodes;
 
   /** The nodes that may get writes while they are primaries. */
@@ -56,6 +57,7 @@ public final class SqlDatabase implements Database {
 
   public SqlDatabase(Cluster cluster, SqlDialect dialect, Routing routing) {
     SqlOptions.getIdentifier(cluster, CommonOptions.DATABASE);
+    this.cluster = cluster;
     this.dialect = dialect;
     this.routing = routing;
     nodes = cluster.nodes();
@@ -218,6 +220,14 @@ public final class SqlDatabase implements Database {
             return session.isServerRecovered(dialect) && confirmPrimary(session);
           }
         });
+  }
+
+  @Override
+  public Map<String, String> describeServer() throws SQLException {
+    try (Connection connection = dialect.openConnection(findFirstPrimary(), DDL_TIMEOUT)) {
+      return CommonOptions.describeServer(
+          cluster, connection.getMetaData().getDatabaseProductVersion());
+    }
   }
 
   /** Leaves out the nodes of lost machines, so that nothing waits for them. */

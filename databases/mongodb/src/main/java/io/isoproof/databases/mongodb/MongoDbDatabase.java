@@ -69,6 +69,17 @@ final class MongoDbDatabase implements Database {
         timeout);
   }
 
+  @Override
+  public Map<String, String> describeServer() {
+    MongoClient client =
+        connections.getRoutingClient(Account.USER, topology.getSeeds(), NodeProbe.TIMEOUT);
+    Document build =
+        client
+            .getDatabase(databaseName)
+            .runCommand(new Document("buildInfo", 1), ReadPreference.nearest());
+    return CommonOptions.describeServer(cluster, build.getString("version"));
+  }
+
   /** Compatible servers report a MongoDB version too, but not the environment of its build. */
   private static boolean isMongoDb(MongoDatabase database) {
     try {
