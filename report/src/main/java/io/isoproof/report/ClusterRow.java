@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,8 @@ public record ClusterRow(
     int nodeCount,
     long readNodeCount,
     List<String> proofs,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> options,
-    Map<String, String> server) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, String> options,
+    SortedMap<String, String> server) {
   static List<ClusterRow> listRows(CheckReport report, RunEvidence evidence) {
     Map<String, List<String>> pathsByCluster = new HashMap<>();
     for (ProofFile file : report.listProofFiles()) {

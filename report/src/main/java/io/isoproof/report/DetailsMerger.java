@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -109,8 +110,16 @@ record DetailsMerger(RunManifest manifest, List<CellResult> cells) {
           .map(
               name ->
                   new ClusterRow(
-                      name, cellName, "unknown", reason, null, nodeCount, 0, List.of(), Map.of(),
-                      Map.of()));
+                      name,
+                      cellName,
+                      "unknown",
+                      reason,
+                      null,
+                      nodeCount,
+                      0,
+                      List.of(),
+                      new TreeMap<>(),
+                      new TreeMap<>()));
     }
     return cell.findDetails().orElseThrow().clusters().stream()
         .map(

@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 
 /**
  * Reads and writes {@link RunResults} as one JSON object, which has elle-cli's fields. The proofs
@@ -45,6 +46,7 @@ public final class ResultsJson {
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .withConfigOverride(List.class, ResultsJson::readAbsentAsEmpty)
           .withConfigOverride(Map.class, ResultsJson::readAbsentAsEmpty)
+          .withConfigOverride(SortedMap.class, ResultsJson::readAbsentAsEmpty)
           .addMixIn(ControlRecord.class, WithoutTypeName.class)
           .addModule(ResultsKeywords.createModule())
           .build();

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord.CoordinatorStarted;
 import io.isoproof.run.log.RunLog;
-import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ public record RunIdentity(
     String name,
     @Nullable String label,
     String database,
-    Map<String, String> databaseOptions,
+    SortedMap<String, String> databaseOptions,
     long seed,
     @Nullable String replayCommand,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long startTimeMillis,
