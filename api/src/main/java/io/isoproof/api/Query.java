@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * operations of their transaction. Owned by the thread that runs the transaction.
  *
  * <pre>{@code
- * case Read read when read.getQuery() instanceof Query query -> {
+ * case Read read when read.getQuery() != null -> {
+ *   Query query = read.getQuery();
  *   if (query.startsWith(read)) {
  *     for (Row row : selectRows(query)) {
  *       query.addRow(row.key()).setResult(row.elements());

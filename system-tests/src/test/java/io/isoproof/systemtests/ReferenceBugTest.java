@@ -138,7 +138,7 @@ class ReferenceBugTest {
     assertThat(MAPPER.readTree(proof.toFile()).path("shapes"))
         .extracting(JsonNode::asText)
         .isNotEmpty()
-        .isSubsetOf("custom", "standard", "hot", "observer", "random");
+        .isSubsetOf("custom", "standard", "hot", "observer", "index", "random", "long");
     assertAlterationRejected(
         proof,
         document ->

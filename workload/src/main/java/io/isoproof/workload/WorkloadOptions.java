@@ -4,13 +4,17 @@ import static io.isoproof.workload.shape.Preconditions.requireRange;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.workload.shape.FixedShape;
 import io.isoproof.workload.shape.KeyDistribution;
+import io.isoproof.workload.shape.LongShape;
 import io.isoproof.workload.shape.Shape;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  *     the recorders before each transaction. {@link #ADAPTIVE_LOOKAHEAD} follows the measured
  *     latencies.
  * @param timeoutMillis the limit for one transaction
+ * @param readPatterns the queries that workers may run
  */
-public record WorkloadOptions(List<Shape> shapes, int lookahead, long timeoutMillis) {
+public record WorkloadOptions(
+    List<Shape> shapes, int lookahead, long timeoutMillis, Set<ReadPattern> readPatterns) {
   public static final int ADAPTIVE_LOOKAHEAD = -1;
   public static final int MAX_LOOKAHEAD = 16;
   public static final int MAX_SHAPE_COUNT = 16;
@@ -32,9 +38,18 @@ public record WorkloadOptions(List<Shape> shapes, int lookahead, long timeoutMil
 
   public WorkloadOptions {
     shapes = List.copyOf(shapes);
+    readPatterns =
+        readPatterns.isEmpty()
+            ? Set.of()
+            : Collections.unmodifiableSet(EnumSet.copyOf(readPatterns));
     requireRange("the number of shapes", shapes.size(), 1, MAX_SHAPE_COUNT);
     requireRange("lookahead", lookahead, ADAPTIVE_LOOKAHEAD, MAX_LOOKAHEAD);
     requireRange("timeoutMillis", timeoutMillis, 1, 3_600_000);
+  }
+
+  /** Creates a workload without queries. */
+  public WorkloadOptions(List<Shape> shapes, int lookahead, long timeoutMillis) {
+    this(shapes, lookahead, timeoutMillis, Set.of());
   }
 
   /** A history from before the rotation of shapes has the fields of its one shape instead. */
@@ -49,7 +64,8 @@ public record WorkloadOptions(List<Shape> shapes, int lookahead, long timeoutMil
       @JsonProperty("keySkew") double keySkew,
       @JsonProperty("appendsPerKey") int appendsPerKey,
       @JsonProperty("lookahead") int lookahead,
-      @JsonProperty("timeoutMillis") long timeoutMillis) {
+      @JsonProperty("timeoutMillis") long timeoutMillis,
+      @JsonProperty("readPatterns") @Nullable Set<ReadPattern> readPatterns) {
     return new WorkloadOptions(
         shapes != null
             ? shapes
@@ -63,7 +79,8 @@ public record WorkloadOptions(List<Shape> shapes, int lookahead, long timeoutMil
                     keySkew,
                     appendsPerKey)),
         lookahead,
-        timeoutMillis);
+        timeoutMillis,
+        readPatterns == null ? Set.of() : readPatterns);
   }
 
   /** Returns a workload of {@code shape} alone, with the default lookahead and timeout. */
@@ -77,7 +94,13 @@ public record WorkloadOptions(List<Shape> shapes, int lookahead, long timeoutMil
   }
 
   public WorkloadOptions withLookahead(int newLookahead) {
-    return new WorkloadOptions(shapes, newLookahead, timeoutMillis);
+    return new WorkloadOptions(shapes, newLookahead, timeoutMillis, readPatterns);
+  }
+
+  /** Returns the time after which a worker interrupts any of its transactions. */
+  public long computeAbortMillis() {
+    return 2 * timeoutMillis
+        + (shapes.contains(new LongShape()) ? LongShape.MAX_PAUSE.toMillis() : 0);
   }
 
   /** Returns the lowest fraction of appends among the operations of any turn. */

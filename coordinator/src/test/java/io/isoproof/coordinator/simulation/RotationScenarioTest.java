@@ -69,7 +69,7 @@ class RotationScenarioTest {
         .contains(Kind.VALID);
     assertThat(run.readLog().getCoordinatorStarts()).hasSize(2);
     assertThat(observedStreamIds).hasSize(4);
-    assertThat(observedShapeNames).containsOnly("standard", "hot", "observer", "random");
+    assertThat(observedShapeNames).containsOnly("standard", "hot", "observer", "index", "random");
     assertThat(run.database.reads.listUnreadKeys()).isEmpty();
   }
 

@@ -7,13 +7,16 @@ import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.api.support.EmbeddedSecret;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.config.TestConfiguration.DatabaseSection;
 import io.isoproof.run.schedule.ClusterNames;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -87,6 +90,18 @@ final class DatabaseParser {
               .formatted(models));
     }
     return models.getFirst();
+  }
+
+  /** Returns what the plugin declares for every cluster. */
+  PluginFeatures findFeatures(DatabaseSection database) {
+    Set<ReadPattern> patterns = EnumSet.allOf(ReadPattern.class);
+    boolean supportsPauses = true;
+    for (int cluster = 0; cluster < database.countClusters(); cluster++) {
+      Map<String, String> values = database.resolveOptions(cluster);
+      patterns.retainAll(plugin.getReadPatterns(values));
+      supportsPauses &= plugin.supportsPauses(values);
+    }
+    return new PluginFeatures(patterns, supportsPauses);
   }
 
   List<String> getPluginJars() {

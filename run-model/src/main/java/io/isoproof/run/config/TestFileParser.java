@@ -213,12 +213,6 @@ public final class TestFileParser {
   private static TestConfiguration parseConfiguration(
       YamlMapping root, DatabaseParser databaseParser, String defaultName, boolean usesFleet) {
     DatabaseSection database = databaseParser.parseSection();
-    WorkloadSection workload =
-        WorkloadParser.parseWorkload(
-            root.getMapping("workload", WorkloadParser.KEYS), database.countClusters());
-    RecordingSection recording =
-        parseRecording(
-            root.getMapping("recording", RECORDING_KEYS), usesFleet, workload.processCount());
     Duration duration = root.getDuration("duration", Duration.ofSeconds(60));
     List<ConsistencyModel> models =
         root.getList("consistency-models").stream().map(TestFileParser::parseModel).toList();
@@ -230,6 +224,14 @@ public final class TestFileParser {
         database = database.requireOnePrimary();
       }
     }
+    WorkloadSection workload =
+        WorkloadParser.parseWorkload(
+            root.getMapping("workload", WorkloadParser.KEYS),
+            database.countClusters(),
+            databaseParser.findFeatures(database).restrictToModels(models));
+    RecordingSection recording =
+        parseRecording(
+            root.getMapping("recording", RECORDING_KEYS), usesFleet, workload.processCount());
     return new TestConfiguration(
         root.findValue("name").map(YamlValue::asText).orElse(defaultName),
         duration,

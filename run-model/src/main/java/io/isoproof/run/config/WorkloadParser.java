@@ -2,9 +2,11 @@ package io.isoproof.run.config;
 
 import io.isoproof.run.config.TestConfiguration.WorkloadSection;
 import io.isoproof.workload.WorkloadOptions;
+import io.isoproof.workload.generator.WorkerRoles;
 import io.isoproof.workload.shape.FixedShape;
 import io.isoproof.workload.shape.KeyDistribution;
 import io.isoproof.workload.shape.KeyOptions;
+import io.isoproof.workload.shape.LongShape;
 import io.isoproof.workload.shape.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,19 +47,50 @@ final class WorkloadParser {
     return Stream.of(firstKeys, COMMON_SHAPE_KEYS, lastKeys).flatMap(List::stream).toList();
   }
 
-  static WorkloadSection parseWorkload(YamlMapping section, int clusterCount) {
+  static WorkloadSection parseWorkload(
+      YamlMapping section, int clusterCount, PluginFeatures features) {
     int workerCount =
         section.getInteger(
             "workers", clusterCount, MAX_WORKER_COUNT, DEFAULT_WORKER_COUNT * clusterCount);
+    List<Shape> shapes =
+        new ArrayList<>(parseShapes(section, Math.ceilDiv(workerCount, clusterCount)));
+    Optional<String> obstacle =
+        findLongShapeObstacle(features, workerCount / clusterCount, shapes.size() == 1);
+    if (obstacle.isPresent()
+        && shapes.remove(new LongShape())
+        && section.findValue("shapes").isPresent()) {
+      throw section.createError("shapes", "the shape 'long' " + obstacle.get());
+    }
     return new WorkloadSection(
         workerCount,
         parseProcessCount(section, workerCount, clusterCount),
         section.getNumber("rate", 0, 100_000_000, 0),
         new WorkloadOptions(
-            parseShapes(section, Math.ceilDiv(workerCount, clusterCount)),
+            shapes,
             section.getInteger(
                 "lookahead", 0, WorkloadOptions.MAX_LOOKAHEAD, WorkloadOptions.ADAPTIVE_LOOKAHEAD),
-            parseTransactionTimeout(section).toMillis()));
+            parseTransactionTimeout(section).toMillis(),
+            features.readPatterns()));
+  }
+
+  /** Returns why the shape {@code long} cannot run on a cluster's {@code workerCount} workers. */
+  private static Optional<String> findLongShapeObstacle(
+      PluginFeatures features, int workerCount, boolean isOnlyShape) {
+    int minWorkerCount = isOnlyShape ? 2 : WorkerRoles.MIN_SHARED_WORKER_COUNT;
+    if (!features.supportsPauses()) {
+      return Optional.of(
+          "needs a plugin that supports pauses, which this one does not with these options. Remove the shape.");
+    }
+    return workerCount >= minWorkerCount
+        ? Optional.empty()
+        : Optional.of(
+            "needs %d workers in each cluster, not %d. Raise 'workers', or remove the shape."
+                .formatted(minWorkerCount, workerCount));
+  }
+
+  private static List<Shape> listNamedShapes(int workerCount) {
+    return Stream.concat(Shape.listBuiltInShapes(workerCount).stream(), Stream.of(new LongShape()))
+        .toList();
   }
 
   /** Returns the shapes of a cluster with {@code workerCount} workers. */
@@ -67,7 +100,7 @@ final class WorkloadParser {
     if (section.findValue("shapes").isEmpty()) {
       return shapeKey.isPresent()
           ? List.of(parseFixedShape(section, FixedShape.CUSTOM_NAME, workerCount))
-          : Shape.listBuiltInShapes(workerCount);
+          : listNamedShapes(workerCount);
     }
     if (shapeKey.isPresent()) {
       throw section.createError(
@@ -97,7 +130,7 @@ final class WorkloadParser {
   }
 
   private static Shape parseBuiltInShape(YamlValue value, int workerCount) {
-    List<Shape> shapes = Shape.listBuiltInShapes(workerCount);
+    List<Shape> shapes = listNamedShapes(workerCount);
     List<String> names = shapes.stream().map(Shape::name).toList();
     return shapes.get(names.indexOf(value.asChoice(names)));
   }
@@ -110,9 +143,7 @@ final class WorkloadParser {
           "name", "expected up to 32 letters, digits, '_', '.' and '-', not '" + text + "'.");
     }
     Optional<Shape> builtIn =
-        Shape.listBuiltInShapes(workerCount).stream()
-            .filter(shape -> shape.name().equals(name))
-            .findAny();
+        listNamedShapes(workerCount).stream().filter(shape -> shape.name().equals(name)).findAny();
     if (builtIn.isPresent()) {
       if (definition.entries().size() > 1) {
         throw definition.createError(

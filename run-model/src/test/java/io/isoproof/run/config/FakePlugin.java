@@ -4,6 +4,7 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.PluginOption;
+import io.isoproof.api.ReadPattern;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,20 @@ public final class FakePlugin implements DatabasePlugin {
     return model.equals("read-committed") || (model.equals("serializable") && nodeCount == 1)
         ? model
         : "snapshot-isolation";
+  }
+
+  @Override
+  public Set<ReadPattern> getReadPatterns(Map<String, String> options) {
+    return hasFeatures(options) ? Set.of(ReadPattern.values()) : Set.of();
+  }
+
+  @Override
+  public boolean supportsPauses(Map<String, String> options) {
+    return hasFeatures(options);
+  }
+
+  private static boolean hasFeatures(Map<String, String> options) {
+    return "features".equals(options.get("settings"));
   }
 
   @Override

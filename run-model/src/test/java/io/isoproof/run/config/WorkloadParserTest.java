@@ -3,6 +3,7 @@ package io.isoproof.run.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isoproof.api.ReadPattern;
 import io.isoproof.transport.Json;
 import io.isoproof.workload.WorkloadOptions;
 import io.isoproof.workload.shape.FixedShape;
@@ -41,10 +42,38 @@ class WorkloadParserTest {
   }
 
   @Test
-  void defaultIsTheRotationOfFourShapes() {
+  void defaultIsTheRotationOfFiveShapes() {
     assertThat(parseOptions("{workers: 8, rate: 5, lookahead: 1, timeout: 1s}").shapes())
         .extracting(Shape::name)
-        .containsExactly("standard", "hot", "observer", "random");
+        .containsExactly("standard", "hot", "observer", "index", "random");
+  }
+
+  private static WorkloadOptions parseWithFeatures(String override) {
+    return FakePlugin.createConfiguration("database.options.settings=features", override)
+        .workload()
+        .options();
+  }
+
+  @Test
+  void defaultHasTheLongShapeIfThePluginSupportsPausesAndATenthIsTwoWorkers() {
+    assertThat(parseWithFeatures("workload.workers=20").shapes())
+        .last()
+        .returns("long", Shape::name);
+    assertThat(parseWithFeatures("workload.workers=19").shapes())
+        .map(Shape::name)
+        .doesNotContain("long");
+    assertThat(parseOptions("{workers: 20}").shapes()).map(Shape::name).doesNotContain("long");
+    assertThatThrownBy(() -> parseWithFeatures("workload={workers: 19, shapes: [hot, long]}"))
+        .hasMessageContaining("the shape 'long' needs 20 workers in each cluster, not 19");
+  }
+
+  @Test
+  void indexQueriesNeedSnapshotIsolation() {
+    assertThat(parseWithFeatures("consistency-models=snapshot-isolation").readPatterns())
+        .containsExactly(ReadPattern.values());
+    assertThat(parseWithFeatures("consistency-models=repeatable-read").readPatterns())
+        .containsExactly(ReadPattern.KEY_RANGE);
+    assertThat(parseOptions("{}").readPatterns()).isEmpty();
   }
 
   @Test
@@ -70,6 +99,7 @@ class WorkloadParserTest {
           shapes: [hot], live-keys: 4                         | live-keys: cannot be combined with 'shapes'
           shapes: []                                          | expected 1 to 16 shapes, not 0
           shapes: [obsever]                                   | observer
+          shapes: [long]                                      | needs a plugin that supports pauses
           shapes: [hot, HOT]                                  | duplicate shape 'hot'
           shapes: [{live-keys: 4}]                            | the key 'name' is missing
           shapes: [{name: a b}]                               | expected up to 32 letters
@@ -88,7 +118,7 @@ class WorkloadParserTest {
 
   @Test
   void storedOptionsKeepEveryShape() throws IOException {
-    WorkloadOptions options = parseOptions("{shapes: [standard, hot, observer, random]}");
+    WorkloadOptions options = parseWithFeatures("workload.workers=32");
 
     assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(options), WorkloadOptions.class))
         .isEqualTo(options);

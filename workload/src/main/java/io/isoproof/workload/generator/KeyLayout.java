@@ -6,6 +6,7 @@ import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.workload.WorkloadOptions;
 import io.isoproof.workload.shape.KeyOptions;
+import io.isoproof.workload.shape.LongShape;
 import io.isoproof.workload.shape.Shape;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -38,10 +39,20 @@ public final class KeyLayout {
   public KeyLayout(
       WorkloadOptions options, int totalWorkerCount, int clusterIndex, int clusterCount) {
     firstKey = computeFirstKey(clusterIndex);
+    WorkerRoles roles =
+        WorkerRoles.divideWorkers(options, Math.ceilDiv(totalWorkerCount, clusterCount));
+    int longWorkerCount = roles.longWorkerCount() * clusterCount;
     for (Shape shape : options.shapes()) {
+      int workerCount =
+          shape instanceof LongShape
+              ? Math.max(1, longWorkerCount)
+              : totalWorkerCount - longWorkerCount;
       for (KeyOptions keys : shape.listKeySpaces()) {
-        long spaceKey = firstKey + KeyRanges.getFirstKeyOfKeySpace(keySpaces.size());
-        keySpaces.add(new KeySpace(keys, spaceKey, totalWorkerCount, clusterCount));
+        long spaceKey =
+            firstKey
+                + KeyRanges.getFirstKeyOfKeySpace(keySpaces.size())
+                + (keys.usesIndexTable() ? KeySpace.MAX_KEYS_IN_LANE : 0);
+        keySpaces.add(new KeySpace(keys, spaceKey, workerCount, clusterCount));
       }
     }
     shapeIndexByKeySpace =

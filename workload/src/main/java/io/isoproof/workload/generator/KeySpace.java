@@ -3,6 +3,7 @@ package io.isoproof.workload.generator;
 import static io.isoproof.history.digest.KeyRanges.KEYS_PER_LANE;
 import static io.isoproof.history.digest.KeyRanges.LANES_PER_KEY_SPACE;
 
+import io.isoproof.api.IndexTable;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.workload.shape.KeyOptions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -25,6 +26,12 @@ import java.util.stream.LongStream;
  */
 public final class KeySpace {
   static final long MAX_LIFETIME = 1L << 60;
+
+  /**
+   * A key space uses the upper half of each lane if it is in the {@link IndexTable}, else the
+   * lower.
+   */
+  static final long MAX_KEYS_IN_LANE = KEYS_PER_LANE / 2;
 
   private final long firstKey;
   private final int bucketSize;
@@ -182,10 +189,10 @@ public final class KeySpace {
   public long getKey(int slot, long generation) {
     int laneIndex = laneIndexBySlot[slot];
     long position = lanes.get(laneIndex).getPosition(slot, generation);
-    if (position >= KEYS_PER_LANE / bucketSize) {
+    if (position >= MAX_KEYS_IN_LANE / bucketSize) {
       throw new IllegalStateException(
           "generation %d of slot %d exceeds the limit of %d keys in a lane"
-              .formatted(generation, slot, KEYS_PER_LANE));
+              .formatted(generation, slot, MAX_KEYS_IN_LANE));
     }
     return firstKey + laneIndex * KEYS_PER_LANE + position * bucketSize;
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the time since the workload began into the turns of its shapes. The turns depend only on
@@ -28,22 +29,27 @@ public final class Rotation {
   private final WorkloadOptions options;
   private final SplittableRandom random;
   private final List<Shape> remainingShapes = new ArrayList<>();
-  private volatile Turn turn;
+  private volatile @Nullable Turn turn;
 
   public Rotation(WorkloadOptions options, long seed) {
     this.options = options;
     random = new SplittableRandom(seed ^ SEED_MASK);
-    turn = drawTurn(0);
   }
 
-  /** Returns the turn at {@code workloadMillis}, or at the latest time of an earlier call. */
+  /**
+   * Returns the turn at {@code workloadMillis}, or at the latest time of an earlier call. A shape
+   * must have a weight.
+   */
   public Turn findTurn(long workloadMillis) {
     Turn current = turn;
-    return workloadMillis < current.endMillis() ? current : advanceTurn(workloadMillis);
+    return current != null && workloadMillis < current.endMillis()
+        ? current
+        : advanceTurn(workloadMillis);
   }
 
   private synchronized Turn advanceTurn(long workloadMillis) {
-    Turn next = turn;
+    Turn current = turn;
+    Turn next = current == null ? drawTurn(0) : current;
     while (next.endMillis() <= workloadMillis) {
       next = drawTurn(next.endMillis());
     }
@@ -61,7 +67,9 @@ public final class Rotation {
     Shape shape = remainingShapes.removeLast();
     return new Turn(
         shape,
-        shape.drawMix(random, options.listShapesByKeySpace().indexOf(shape)),
+        shape
+            .drawMix(random, options.listShapesByKeySpace().indexOf(shape))
+            .restrictQueries(options.readPatterns()),
         startMillis + random.nextLong(MIN_TURN_MILLIS, MAX_TURN_MILLIS + 1));
   }
 }

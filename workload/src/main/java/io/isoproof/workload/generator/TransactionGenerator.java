@@ -1,11 +1,16 @@
 package io.isoproof.workload.generator;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.api.Query;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.KeyRanges;
+import io.isoproof.workload.shape.LongShape;
+import io.isoproof.workload.shape.ReadMethod;
 import io.isoproof.workload.shape.TransactionMix;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +49,8 @@ public final class TransactionGenerator {
   /**
    * Returns micro-operations on keys that are live at {@code counts}.
    *
-   * @param workerIndex the worker's index within its cluster, which selects its group
+   * @param workerIndex the worker's index among its cluster's workers of this mix, which selects
+   *     its group
    */
   public List<MicroOperation> generateOperations(
       RandomGenerator random, TransactionMix mix, int workerIndex, InvocationCounts counts) {
@@ -67,12 +73,66 @@ public final class TransactionGenerator {
           && (readCount + keySpace.getBucketSize()) * maxListLength > MAX_TOTAL_ELEMENT_COUNT) {
         break;
       } else {
-        long firstKey = keySpace.getKey(slot, generation);
-        for (int offset = 0; offset < keySpace.getBucketSize(); offset++) {
-          operations.add(new MicroOperation.Read(firstKey + offset));
-        }
+        addReads(
+            random, mix, keySpace.getKey(slot, generation), keySpace.getBucketSize(), operations);
         readCount += keySpace.getBucketSize();
       }
+    }
+    return List.copyOf(operations);
+  }
+
+  private static void addReads(
+      RandomGenerator random,
+      TransactionMix mix,
+      long firstKey,
+      int bucketSize,
+      List<MicroOperation> operations) {
+    ReadMethod method = mix.readMethods().get(drawIndex(random, mix.readMethods().size()));
+    switch (method) {
+      case SINGLE_KEY ->
+          operations.add(new MicroOperation.Read(firstKey + drawIndex(random, bucketSize)));
+      case EACH_KEY -> {
+        for (int offset = 0; offset < bucketSize; offset++) {
+          operations.add(new MicroOperation.Read(firstKey + offset));
+        }
+      }
+      case KEY_RANGE ->
+          operations.addAll(new Query(ReadPattern.KEY_RANGE, firstKey, bucketSize).getReads());
+      case SECONDARY_INDEX ->
+          operations.addAll(
+              new Query(ReadPattern.SECONDARY_INDEX, firstKey, bucketSize).getReads());
+    }
+  }
+
+  private static int drawIndex(RandomGenerator random, int count) {
+    return count == 1 ? 0 : random.nextInt(count);
+  }
+
+  /**
+   * Returns a read, a second read of its key after a pause of at most {@code maxPause}, and in one
+   * of four cases a transaction of {@code mix}. Its appends would mostly abort the transaction.
+   */
+  public List<MicroOperation> generatePausingOperations(
+      RandomGenerator random,
+      TransactionMix mix,
+      int workerIndex,
+      InvocationCounts counts,
+      Duration maxPause) {
+    KeySpace keySpace = layout.getKeySpace(mix.keySpaceIndex());
+    long total = counts.getTotal(mix.keySpaceIndex());
+    int slot =
+        keySpace.chooseSlot(random, keySpace.findGroup(workerIndex), mix.liveKeyCount(), total);
+    long key = keySpace.getKey(slot, keySpace.getGeneration(slot, total));
+    double range = (double) LongShape.MAX_PAUSE.toMillis() / LongShape.MIN_PAUSE.toMillis();
+    long pauseMillis =
+        (long) (LongShape.MIN_PAUSE.toMillis() * Math.pow(range, random.nextDouble()));
+    List<MicroOperation> operations = new ArrayList<>();
+    operations.add(new MicroOperation.Read(key));
+    operations.add(
+        new MicroOperation.Read(
+            key, Duration.ofMillis(Math.min(pauseMillis, maxPause.toMillis()))));
+    if (random.nextInt(4) == 0) {
+      operations.addAll(generateOperations(random, mix, workerIndex, counts));
     }
     return List.copyOf(operations);
   }
@@ -107,7 +167,7 @@ public final class TransactionGenerator {
   private MicroOperation.Append allocateAppend(
       RandomGenerator random, int keySpaceIndex, int slot, long minGeneration) {
     KeySpace keySpace = layout.getKeySpace(keySpaceIndex);
-    int offset = keySpace.getBucketSize() == 1 ? 0 : random.nextInt(keySpace.getBucketSize());
+    int offset = drawIndex(random, keySpace.getBucketSize());
     int index = slot * keySpace.getBucketSize() + offset;
     long generation;
     long count;

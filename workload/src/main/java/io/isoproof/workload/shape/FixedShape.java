@@ -111,7 +111,8 @@ public record FixedShape(
             bucketSize,
             keyDistribution,
             keySkew,
-            appendsPerKey / createMix(0).computeAppendsPerTransaction()));
+            appendsPerKey / createMix(0).computeAppendsPerTransaction(),
+            /* usesIndexTable= */ false));
   }
 
   @Override
@@ -121,7 +122,12 @@ public record FixedShape(
 
   private TransactionMix createMix(int keySpaceIndex) {
     return new TransactionMix(
-        keySpaceIndex, minOperationCount, maxOperationCount, readFraction, liveKeyCount);
+        keySpaceIndex,
+        minOperationCount,
+        maxOperationCount,
+        readFraction,
+        liveKeyCount,
+        List.of(bucketSize == 1 ? ReadMethod.SINGLE_KEY : ReadMethod.KEY_RANGE));
   }
 
   @JsonIgnore

@@ -1,5 +1,7 @@
 package io.isoproof.workload.shape;
 
+import io.isoproof.api.IndexTable;
+
 /**
  * The keys of one key space.
  *
@@ -9,6 +11,7 @@ package io.isoproof.workload.shape;
  * @param bucketSize the number of consecutive keys that rotate together, and that are read together
  * @param distribution how a group chooses among its buckets
  * @param invocationsPerKey the mean number of a cluster's invocations for each key that retires
+ * @param usesIndexTable whether the keys belong to the {@link IndexTable}
  */
 public record KeyOptions(
     int liveKeyCount,
@@ -16,7 +19,8 @@ public record KeyOptions(
     int bucketSize,
     KeyDistribution distribution,
     double skew,
-    double invocationsPerKey) {
+    double invocationsPerKey,
+    boolean usesIndexTable) {
   public static final int WHOLE_CLUSTER = 0;
 
   /** Returns the number of groups in a cluster with {@code workerCount} workers. */

@@ -41,7 +41,8 @@ public record RandomShape() implements Shape {
                     1,
                     KeyDistribution.UNIFORM,
                     0,
-                    invocationCount))
+                    invocationCount,
+                    /* usesIndexTable= */ false))
         .toList();
   }
 

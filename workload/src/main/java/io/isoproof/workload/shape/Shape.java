@@ -7,17 +7,25 @@ import java.util.random.RandomGenerator;
 
 /** A named kind of workload, which has keys of its own. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
-@JsonSubTypes({@JsonSubTypes.Type(FixedShape.class), @JsonSubTypes.Type(RandomShape.class)})
-public sealed interface Shape permits FixedShape, RandomShape {
+@JsonSubTypes({
+  @JsonSubTypes.Type(FixedShape.class),
+  @JsonSubTypes.Type(IndexShape.class),
+  @JsonSubTypes.Type(RandomShape.class),
+  @JsonSubTypes.Type(LongShape.class)
+})
+public sealed interface Shape permits FixedShape, IndexShape, RandomShape, LongShape {
   /** The number of workers that share their keys, in every built-in shape but the standard one. */
   int DEFAULT_GROUP_SIZE = 32;
 
-  /** Returns the built-in shapes for a cluster with {@code workerCount} workers. */
+  /**
+   * Returns the built-in shapes that take turns, for a cluster with {@code workerCount} workers.
+   */
   static List<Shape> listBuiltInShapes(int workerCount) {
     return List.of(
         FixedShape.createStandard(workerCount),
         FixedShape.HOT,
         FixedShape.OBSERVER,
+        new IndexShape(),
         new RandomShape());
   }
 

@@ -12,6 +12,7 @@ import io.isoproof.history.Texts;
 import io.isoproof.history.Timing;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.workload.ActivityTracker;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,6 +37,7 @@ final class Session {
   private final BiConsumer<Invocation, Completion> completionRecorder;
   private final int workerIndex;
   private final BooleanSupplier isCancelled;
+  private Duration timeout;
   private Node node;
   private long processId;
   private @Nullable Client client;
@@ -58,6 +60,7 @@ final class Session {
     this.workerIndex = workerIndex;
     completionRecorder = context::recordCompletion;
     guard = context.watchdog.openGuard();
+    timeout = context.timeout;
     node = getNode(workerIndex);
     lastContactedNode = node;
     processId = context.allocateProcessId(workerIndex);
@@ -65,6 +68,12 @@ final class Session {
 
   void setAbandonmentListener(Runnable listener) {
     guard.setAbandonmentListener(listener);
+  }
+
+  /** Gives the transactions of a new session {@code extension} more time. */
+  void extendTimeout(Duration extension) {
+    timeout = context.timeout.plus(extension);
+    guard.extendTimeout(extension);
   }
 
   int getWorkerIndex() {
@@ -136,13 +145,13 @@ final class Session {
     if (prefersPinnedClient) {
       readKind = SweepKind.PINNED;
       Optional<Client> pinned =
-          guard.callWithTimeout(() -> context.database.openPinnedClient(target, context.timeout));
+          guard.callWithTimeout(() -> context.database.openPinnedClient(target, timeout));
       if (pinned.isPresent()) {
         return pinned.get();
       }
       readKind = SweepKind.ROUTED;
     }
-    return guard.callWithTimeout(() -> context.database.openClient(target, context.timeout));
+    return guard.callWithTimeout(() -> context.database.openClient(target, timeout));
   }
 
   /** Records and runs one transaction, and returns whether it committed. Switches node if not. */
@@ -211,7 +220,7 @@ final class Session {
 
   private Outcome executeInvocation(
       Client openClient, Invocation invocation, BiConsumer<Invocation, Completion> recorder) {
-    Transaction transaction = new Transaction(invocation.operations, node);
+    Transaction transaction = new Transaction(invocation.operations, node, isCancelled);
     Outcome outcome;
     String error = null;
     boolean isConflict = false;

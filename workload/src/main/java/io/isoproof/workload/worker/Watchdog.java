@@ -37,12 +37,18 @@ final class Watchdog {
   final class Guard implements AutoCloseable {
     private Runnable abandonmentListener = () -> {};
     private @Nullable Thread caller;
+    private long extensionNanos;
     private long startNanos;
     private int interruptCount;
 
     /** When {@code listener} runs, the caller has lost the ownership of all its state. */
     synchronized void setAbandonmentListener(Runnable listener) {
       abandonmentListener = listener;
+    }
+
+    /** Gives each later call {@code extension} more time. */
+    synchronized void extendTimeout(Duration extension) {
+      extensionNanos = extension.toNanos();
     }
 
     /**
@@ -79,7 +85,7 @@ final class Watchdog {
     }
 
     private synchronized void interruptIfOverdue() {
-      if (caller != null && System.nanoTime() - startNanos > timeoutNanos) {
+      if (caller != null && System.nanoTime() - startNanos > timeoutNanos + extensionNanos) {
         caller.interrupt();
         if (++interruptCount > MAX_INTERRUPT_COUNT) {
           caller = null;

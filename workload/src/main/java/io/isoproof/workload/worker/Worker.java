@@ -3,13 +3,17 @@ package io.isoproof.workload.worker;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
+import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.KeyRanges;
+import io.isoproof.workload.ClusterShare;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.generator.KeySpace;
 import io.isoproof.workload.generator.RetiredKeys;
 import io.isoproof.workload.generator.Rotation;
 import io.isoproof.workload.generator.TransactionGenerator;
+import io.isoproof.workload.generator.WorkerRoles;
+import io.isoproof.workload.shape.LongShape;
 import io.isoproof.workload.shape.TransactionMix;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -41,8 +46,13 @@ final class Worker {
   private final Pacer pacer;
   private final Supplier<TransactionMix> currentMix;
 
-  /** The index of this worker within its cluster. */
-  private final int workerIndex;
+  /** The time until the workload's planned end. */
+  private final LongSupplier remainingMillis;
+
+  private final WorkerRoles.Role role;
+
+  /** The number of the run's workers that use this worker's keys. */
+  private final int shapeWorkerCount;
 
   private final List<RetiredKeys> retiredKeysByKeySpace;
   private final LatencyEstimator transactionTime = new LatencyEstimator();
@@ -56,17 +66,32 @@ final class Worker {
   private Worker(
       WorkerContext context,
       Session session,
-      Supplier<TransactionMix> currentMix,
+      Supplier<TransactionMix> turnMix,
       long originNanos,
+      LongSupplier remainingMillis,
       BooleanSupplier isCancelled) {
     this.context = context;
-    this.currentMix = currentMix;
+    this.remainingMillis = remainingMillis;
     this.session = session;
     this.isCancelled = isCancelled;
     WorkerParameters parameters = context.parameters;
-    workerIndex = session.getWorkerIndex() - parameters.clusterShare().firstWorkerIndex();
+    ClusterShare share = parameters.clusterShare();
+    WorkerRoles roles = WorkerRoles.divideWorkers(parameters.workload(), share.workerCount());
+    role = roles.findRole(session.getWorkerIndex() - share.firstWorkerIndex());
     random = context.createRandom(session.getProcessId());
-    pacer = new Pacer(parameters.totalRate() / parameters.totalWorkerCount(), random, originNanos);
+    if (role.kind() == WorkerRoles.Kind.ROTATING) {
+      currentMix = turnMix;
+      shapeWorkerCount = parameters.totalWorkerCount();
+    } else {
+      LongShape shape = new LongShape();
+      TransactionMix mix =
+          shape.drawMix(random, parameters.workload().listShapesByKeySpace().indexOf(shape));
+      currentMix = () -> mix;
+      shapeWorkerCount = roles.longWorkerCount() * share.clusterCount();
+      session.extendTimeout(LongShape.MAX_PAUSE);
+    }
+    double meanRate = parameters.totalRate() / parameters.totalWorkerCount();
+    pacer = new Pacer(roles.computeRate(role.kind(), meanRate), random, originNanos);
     retiredKeysByKeySpace =
         IntStream.range(0, context.keyLayout.countKeySpaces())
             .mapToObj(this::createRetiredKeys)
@@ -76,23 +101,20 @@ final class Worker {
   private RetiredKeys createRetiredKeys(int keySpaceIndex) {
     KeySpace keySpace = context.keyLayout.getKeySpace(keySpaceIndex);
     long openInvocationCount =
-        context.parameters.totalWorkerCount()
-            * (createLookaheadRange(keySpace.getRotationPeriod()).maximum() + 1L);
+        shapeWorkerCount * (createLookaheadRange(keySpace.getRotationPeriod()).maximum() + 1L);
     long readDelay = 2 * openInvocationCount;
     // A predecessor has not read the keys that were not yet due, or whose reads it had only queued.
     // A key that no transaction has used makes the digest of its whole range differ.
     long firstTotal = Math.max(0, getInvocationTotal(keySpaceIndex) - 2 * readDelay);
-    return new RetiredKeys(
-        keySpace,
-        workerIndex,
-        context.parameters.clusterShare().workerCount(),
-        readDelay,
-        firstTotal);
+    // A worker that pauses runs too few transactions to own a slot.
+    int firstSlot =
+        role.kind() == WorkerRoles.Kind.PAUSING ? keySpace.getSlotCount() : role.kindIndex();
+    return new RetiredKeys(keySpace, firstSlot, role.kindCount(), readDelay, firstTotal);
   }
 
   private LookaheadRange createLookaheadRange(long rotationPeriod) {
     return LookaheadRange.forWorkload(
-        context.parameters.workload(), rotationPeriod, context.parameters.totalWorkerCount());
+        context.parameters.workload(), rotationPeriod, shapeWorkerCount);
   }
 
   /** Runs all the process's workers until {@code isCancelled}. */
@@ -105,8 +127,10 @@ final class Worker {
             ? WorkerProcess.readClockMillis()
             : start.originClockMillis();
     Rotation rotation = new Rotation(context.parameters.workload(), context.parameters.seed());
-    Supplier<TransactionMix> currentMix =
-        () -> rotation.findTurn(WorkerProcess.readClockMillis() - originMillis).mix();
+    LongSupplier elapsedMillis = () -> WorkerProcess.readClockMillis() - originMillis;
+    Supplier<TransactionMix> turnMix = () -> rotation.findTurn(elapsedMillis.getAsLong()).mix();
+    LongSupplier remainingMillis =
+        () -> start.durationMillis() - Math.max(0, elapsedMillis.getAsLong());
     // A replacement process must learn the invocation counts before it chooses keys.
     context.log.awaitAllRecorded();
     SessionThreads.runSessions(
@@ -114,7 +138,8 @@ final class Worker {
         context.parameters.workerCount(),
         isCancelled,
         session ->
-            new Worker(context, session, currentMix, originNanos, isCancelled)::runTransactions);
+            new Worker(context, session, turnMix, originNanos, remainingMillis, isCancelled)
+                ::runTransactions);
   }
 
   private void runTransactions() throws InterruptedException {
@@ -124,25 +149,33 @@ final class Worker {
         cancelInvocations();
         continue;
       }
+      long startNanos = pacer.scheduleNextStart(System.nanoTime());
+      // Keys that are chosen a pause ahead of their use would have retired by then.
+      boolean choosesKeysLate = role.kind() == WorkerRoles.Kind.PAUSING;
+      if (choosesKeysLate && !waitUntil(startNanos)) {
+        break;
+      }
       TransactionMix mix = currentMix.get();
       KeySpace keySpace = context.keyLayout.getKeySpace(mix.keySpaceIndex());
       int lookahead =
-          createLookaheadRange(keySpace.getRotationPeriod(mix.liveKeyCount()))
-              .selectLookahead(context.log.getRecordingNanos(), transactionTime.getMeanNanos());
+          choosesKeysLate
+              ? 0
+              : createLookaheadRange(keySpace.getRotationPeriod(mix.liveKeyCount()))
+                  .selectLookahead(context.log.getRecordingNanos(), transactionTime.getMeanNanos());
       while (invocations.size() <= lookahead) {
         invocations.add(context.log.addInvocation(generateOperations(mix), SweepKind.NONE));
       }
-      if (waitUntil(pacer.scheduleNextStart(System.nanoTime()))) {
+      if (waitUntil(startNanos)) {
         Invocation invocation = invocations.remove();
         // The wait is no part of the transaction's time: it would lower the lookahead that ends it.
         context.log.awaitRecorded(invocation);
-        long startNanos = System.nanoTime();
+        long callNanos = System.nanoTime();
         // Only the workload's commits count toward coverage, not those of the final probe.
         if (runInvocation(invocation) == Outcome.OK) {
           context.metrics.countWorkloadCommit(invocation);
         }
         transactionTime.addSample(
-            Math.max(System.nanoTime() - startNanos, pacer.getCatchUpIntervalNanos()));
+            Math.max(System.nanoTime() - callNanos, pacer.getCatchUpIntervalNanos()));
       }
     }
     cancelInvocations();
@@ -167,8 +200,13 @@ final class Worker {
         return reads;
       }
     }
-    return context.generator.generateOperations(
-        random, mix, workerIndex, context.log.getInvocationCounts());
+    InvocationCounts counts = context.log.getInvocationCounts();
+    if (role.kind() == WorkerRoles.Kind.PAUSING) {
+      Duration maxPause = Duration.ofMillis(Math.max(0, remainingMillis.getAsLong()));
+      return context.generator.generatePausingOperations(
+          random, mix, role.shapeWorkerIndex(), counts, maxPause);
+    }
+    return context.generator.generateOperations(random, mix, role.shapeWorkerIndex(), counts);
   }
 
   private long getInvocationTotal(int keySpaceIndex) {

@@ -4,11 +4,13 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.api.IndexTable;
 import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.workload.WorkloadOptions;
 import io.isoproof.workload.shape.Shape;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -38,7 +40,9 @@ class KeyLayoutTest {
     InvocationCounts counts =
         rotates
             ? new InvocationCounts(
-                0, List.of(total / 4, total / 4, total / 4, total / 12, total / 12, total / 12))
+                0,
+                List.of(
+                    total / 5, total / 5, total / 5, total / 5, total / 15, total / 15, total / 15))
             : InvocationCounts.of(total);
 
     double meanKeyCount =
@@ -116,13 +120,29 @@ class KeyLayoutTest {
   }
 
   @Test
+  void indexTableHasExactlyTheKeysOfTheIndexShape() {
+    var options = new WorkloadOptions(Shape.listBuiltInShapes(400), 2, 1_000);
+    KeyLayout layout = new KeyLayout(options, 800, 1, 2);
+    InvocationCounts counts =
+        new InvocationCounts(0, Collections.nCopies(layout.countKeySpaces(), 1_000_000_000L));
+
+    assertThat(layout.streamLiveKeys(counts, counts))
+        .anyMatch(IndexTable::containsKey)
+        .allMatch(
+            key ->
+                IndexTable.containsKey(key)
+                    == options.findShapeName(key).orElseThrow().equals("index"));
+    assertThat(IndexTable.containsKey(KeyLayout.computeMarkerKey(1, "run"))).isFalse();
+  }
+
+  @Test
   void keyNamesItsShape() {
     var options = new WorkloadOptions(Shape.listBuiltInShapes(8), 2, 1_000);
     KeyLayout layout = new KeyLayout(options, 16, 1, 2);
 
     assertThat(IntStream.range(0, layout.countKeySpaces()))
         .map(index -> options.findShapeName(layout.getKeySpace(index).getKey(0, 9)).orElseThrow())
-        .containsExactly("standard", "hot", "observer", "random", "random", "random");
+        .containsExactly("standard", "hot", "observer", "index", "random", "random", "random");
     assertThat(options.findShapeName(KeyLayout.computeMarkerKey(1, "run"))).isEmpty();
     assertThat(options.findShapeName(7)).isEmpty();
   }

@@ -35,31 +35,31 @@ class RotationTest {
 
   @Test
   void everyRoundHasEachShapeForAFewSeconds() {
-    List<Turn> turns = listTurns(1, 400);
+    List<Turn> turns = listTurns(1, 480);
 
-    assertThat(turns.stream().map(turn -> turn.shape().name()).gather(Gatherers.windowFixed(5)))
+    assertThat(turns.stream().map(turn -> turn.shape().name()).gather(Gatherers.windowFixed(6)))
         .allSatisfy(
             round ->
                 assertThat(round)
                     .containsExactlyInAnyOrder(
-                        "standard", "standard", "hot", "observer", "random"));
+                        "standard", "standard", "hot", "observer", "index", "random"));
     assertThat(turns.stream().map(Turn::endMillis).gather(Gatherers.windowSliding(2)))
         .allSatisfy(ends -> assertThat(ends.getLast() - ends.getFirst()).isBetween(1_000L, 3_000L));
   }
 
-  /** 10 s is the mean length of a round. */
+  /** 12 s is the mean length of a round. */
   @ParameterizedTest
-  @ValueSource(longs = {2_000, 5_000, 10_000, 20_000})
+  @ValueSource(longs = {2_000, 5_000, 10_000, 12_000, 24_000})
   void periodicFaultsHitEveryShapeByItsWeight(long intervalMillis) {
     Rotation rotation = new Rotation(OPTIONS, 1);
 
     Map<Shape, Long> countsByShape =
-        LongStream.range(0, 2_000)
+        LongStream.range(0, 2_400)
             .mapToObj(index -> rotation.findTurn(index * intervalMillis).shape())
             .collect(groupingBy(shape -> shape, counting()));
 
     assertThat(countsByShape)
-        .hasSize(4)
+        .hasSize(5)
         .allSatisfy((shape, count) -> assertThat(count / shape.weight()).isBetween(340L, 460L));
   }
 
@@ -72,7 +72,7 @@ class RotationTest {
             .toList();
     KeyLayout layout = new KeyLayout(OPTIONS, 32);
 
-    assertThat(mixes).extracting(TransactionMix::keySpaceIndex).containsOnly(3, 4, 5);
+    assertThat(mixes).extracting(TransactionMix::keySpaceIndex).containsOnly(4, 5, 6);
     assertThat(mixes).allMatch(mix -> 1 - mix.readFraction() >= OPTIONS.computeMinAppendFraction());
     assertThat(computeSpread(mixes, TransactionMix::maxOperationCount)).isGreaterThan(30);
     assertThat(computeSpread(mixes, TransactionMix::liveKeyCount)).isGreaterThan(50);

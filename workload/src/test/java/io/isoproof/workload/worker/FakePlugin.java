@@ -8,6 +8,7 @@ import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
+import io.isoproof.api.Query;
 import io.isoproof.api.Transaction;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -119,6 +120,15 @@ final class FakePlugin implements DatabasePlugin {
     return Set.copyOf(keysWithUnreadAppend);
   }
 
+  private static void answerQuery(MicroOperation.Read read, Query query, LongList list) {
+    if (!list.isEmpty()) {
+      query.addRow(read.key()).setResult(list.toLongArray());
+    }
+    if (read.key() == query.getLastKey()) {
+      query.finishResult();
+    }
+  }
+
   synchronized void applyTransaction(Transaction transaction) {
     for (MicroOperation operation : transaction.getOperations()) {
       LongList list = lists.computeIfAbsent(operation.key(), _ -> new LongArrayList());
@@ -126,6 +136,10 @@ final class FakePlugin implements DatabasePlugin {
         case MicroOperation.Append append -> {
           list.add(append.value());
           keysWithUnreadAppend.add(append.key());
+        }
+        case MicroOperation.Read read when read.getQuery() != null -> {
+          keysWithUnreadAppend.remove(read.key());
+          answerQuery(read, read.getQuery(), list);
         }
         case MicroOperation.Read read when transaction.getNode().index() == staleNodeIndex ->
             read.setResult();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.history.MicroOperation.Read;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.RecordedTransaction;
@@ -32,7 +33,9 @@ import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.WorkloadOptions;
 import io.isoproof.workload.generator.KeyLayout;
 import io.isoproof.workload.shape.FixedShape;
+import io.isoproof.workload.shape.IndexShape;
 import io.isoproof.workload.shape.KeyDistribution;
+import io.isoproof.workload.shape.LongShape;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -45,15 +48,18 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -346,6 +352,54 @@ class WorkerProcessTest {
     countsByKeySpace.forEach(
         (index, count) ->
             assertThat(writer.counts.getTotal(index)).isBetween(count, count + WORKER_COUNT));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', NONE",
+    "KEY_RANGE, NONE KEY_RANGE",
+    "KEY_RANGE SECONDARY_INDEX, NONE KEY_RANGE SECONDARY_INDEX"
+  })
+  void runsAndRecordsOnlyThePermittedQueries(String patternNames, String expectedKinds)
+      throws Exception {
+    Set<ReadPattern> patterns =
+        Stream.of(ReadPattern.values())
+            .filter(pattern -> patternNames.contains(pattern.name()))
+            .collect(Collectors.toSet());
+
+    startWorkload(new WorkloadOptions(List.of(new IndexShape()), 2, 2_000, patterns), 500);
+    exitProcess();
+
+    List<io.isoproof.history.MicroOperation.Read> reads =
+        writer.transactions.stream()
+            .flatMap(transaction -> transaction.microOperations().stream())
+            .filter(io.isoproof.history.MicroOperation.Read.class::isInstance)
+            .map(io.isoproof.history.MicroOperation.Read.class::cast)
+            .toList();
+    assertThat(reads.stream().map(read -> read.queryKind().name()).distinct())
+        .containsExactlyInAnyOrder(expectedKinds.split(" ", -1));
+    assertThat(reads.stream().anyMatch(read -> read.hasMissingRow()))
+        .isEqualTo(!patterns.isEmpty());
+  }
+
+  @Test
+  void pauseMayOutlastTheTimeout() throws Exception {
+    AtomicInteger pauseCount = new AtomicInteger();
+    plugin.interceptor =
+        transaction -> {
+          for (MicroOperation operation : transaction.getOperations()) {
+            transaction.pauseBefore(operation);
+          }
+          pauseCount.addAndGet(transaction.hasPauses() ? 1 : 0);
+        };
+
+    startWorkload(new WorkloadOptions(List.of(new LongShape()), 2, 1), 1);
+    waitUntil(() -> pauseCount.get() >= 2);
+    exitProcess();
+
+    assertThat(writer.getCompletions())
+        .allMatch(completion -> completion.outcome() == Outcome.OK)
+        .anyMatch(completion -> completion.timing().latencyMicros() >= 500_000);
   }
 
   @Test
