@@ -13,7 +13,8 @@ import java.util.Set;
   @JsonSubTypes.Type(KeySelection.Marker.class),
   @JsonSubTypes.Type(KeySelection.Recent.class),
   @JsonSubTypes.Type(KeySelection.Older.class),
-  @JsonSubTypes.Type(KeySelection.Listed.class)
+  @JsonSubTypes.Type(KeySelection.Listed.class),
+  @JsonSubTypes.Type(KeySelection.IndexBuckets.class)
 })
 public sealed interface KeySelection {
   /** Returns the element of {@link ReadResult#listLengths} for a list of {@code values}. */
@@ -42,6 +43,13 @@ public sealed interface KeySelection {
    * @param ranges indexes of key ranges, numbered within the cluster
    */
   record Older(InvocationCounts retiredCounts, List<Integer> ranges) implements KeySelection {}
+
+  /**
+   * The buckets of the index table among the {@link Recent} keys. Each is read by key and through
+   * the secondary index, for {@link ReadResult#indexDifference}. Neither read is recorded.
+   */
+  record IndexBuckets(InvocationCounts retiredCounts, InvocationCounts lastCounts)
+      implements KeySelection {}
 
   /**
    * Keys for which an earlier read lacked a committed append.

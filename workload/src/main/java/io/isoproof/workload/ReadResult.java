@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param failedKey an unread key whose read failed in a transaction of its own, or null
  * @param error the plugin's last error, if the status is {@link Status#UNANSWERED}
  * @param timing null if no request was answered
+ * @param indexDifference for {@link KeySelection.IndexBuckets}, one key whose two reads differ
  */
 public record ReadResult(
     Status status,
@@ -26,7 +27,32 @@ public record ReadResult(
     List<Integer> unreadRanges,
     @Nullable Long failedKey,
     @Nullable String error,
-    @Nullable ReadTiming timing) {
+    @Nullable ReadTiming timing,
+    @Nullable String indexDifference) {
+  /** Creates a result without an {@code indexDifference}. */
+  public ReadResult(
+      Status status,
+      long keyCount,
+      long routedKeyCount,
+      List<Integer> listLengths,
+      List<Integer> servingNodeIndexes,
+      List<Integer> unreadRanges,
+      @Nullable Long failedKey,
+      @Nullable String error,
+      @Nullable ReadTiming timing) {
+    this(
+        status,
+        keyCount,
+        routedKeyCount,
+        listLengths,
+        servingNodeIndexes,
+        unreadRanges,
+        failedKey,
+        error,
+        timing,
+        null);
+  }
+
   /** How the read ended. */
   public enum Status {
     /** The node itself answered for every key, through a pinned client. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.isoproof.api.ReadPattern;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.workload.shape.FixedShape;
+import io.isoproof.workload.shape.IndexShape;
 import io.isoproof.workload.shape.KeyDistribution;
 import io.isoproof.workload.shape.LongShape;
 import io.isoproof.workload.shape.Shape;
@@ -95,6 +96,11 @@ public record WorkloadOptions(
 
   public WorkloadOptions withLookahead(int newLookahead) {
     return new WorkloadOptions(shapes, newLookahead, timeoutMillis, readPatterns);
+  }
+
+  /** Returns whether workers read through the secondary index. */
+  public boolean hasIndexQueries() {
+    return shapes.contains(new IndexShape()) && readPatterns.contains(ReadPattern.SECONDARY_INDEX);
   }
 
   /** Returns the time after which a worker interrupts any of its transactions. */

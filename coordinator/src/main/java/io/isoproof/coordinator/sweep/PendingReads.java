@@ -30,6 +30,7 @@ final class PendingReads {
   private final List<SweptNode> nodes;
   private final WorkerTasks tasks;
   private final SweepPlan plan;
+  private final IndexDifferences indexDifferences;
   private final int clusterIndex;
   private final List<NodeRead> reads = new ArrayList<>();
 
@@ -54,7 +55,13 @@ final class PendingReads {
     boolean acceptLength(int nodeIndex, int servingNodeIndex, long key, int length);
   }
 
-  PendingReads(List<SweptNode> nodes, WorkerTasks tasks, SweepPlan plan, int clusterIndex) {
+  PendingReads(
+      List<SweptNode> nodes,
+      WorkerTasks tasks,
+      SweepPlan plan,
+      IndexDifferences indexDifferences,
+      int clusterIndex) {
+    this.indexDifferences = indexDifferences;
     this.nodes = nodes;
     this.tasks = tasks;
     this.plan = plan;
@@ -119,6 +126,7 @@ final class PendingReads {
    * @param ignoredValues as in {@link KeySelection.Listed}
    */
   void startPass(Set<Long> ignoredValues) {
+    indexDifferences.startPass();
     assignSharedRanges();
     List<List<NodeRead>> readsByTask =
         Stream.<List<NodeRead>>generate(ArrayList::new).limit(getParallelism()).toList();
@@ -203,14 +211,23 @@ final class PendingReads {
   private void recordResult(NodeRead read, ReadResult result, String host) {
     SweptNode node = nodes.get(read.nodeIndex());
     boolean isAnswered = node.recordAnswer(result, host);
-    if (!(read.keys() instanceof KeySelection.Listed)) {
+    if (!(read.keys() instanceof KeySelection.Listed
+        || read.keys() instanceof KeySelection.IndexBuckets)) {
       node.recordTiming(result.timing());
     }
     long ownKeyCount = result.keyCount() - result.routedKeyCount();
-    node.hasAnsweredKey |= result.keyCount() > 0 && !(read.keys() instanceof KeySelection.Marker);
+    node.hasAnsweredKey |=
+        result.keyCount() > 0
+            && !(read.keys() instanceof KeySelection.Marker
+                || read.keys() instanceof KeySelection.IndexBuckets);
     switch (read.keys()) {
       case KeySelection.Marker(long key) -> {
         if (!isAnswered || !acceptLength(node, key, result, 0)) {
+          reads.add(read);
+        }
+      }
+      case KeySelection.IndexBuckets _ -> {
+        if (!isAnswered || indexDifferences.recordComparison(node, result.indexDifference())) {
           reads.add(read);
         }
       }

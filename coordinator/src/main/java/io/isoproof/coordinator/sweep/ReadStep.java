@@ -22,6 +22,7 @@ final class ReadStep extends PassStep {
     for (int index = 0; index < shareCount; index++) {
       keys.add(cluster.plan.selectRecentKeys(counts, index, shareCount));
     }
+    cluster.plan.selectIndexBuckets(counts).ifPresent(keys::add);
     cluster.reads.replaceReads(keys, cluster.plan.listOlderRanges(), (_, _, _, _) -> true);
     cluster.evidence.startReads(cluster.plan.keyLayout.countKeys(counts));
     initialReadCount = cluster.tasks.countSweptKeys(cluster.nodes);

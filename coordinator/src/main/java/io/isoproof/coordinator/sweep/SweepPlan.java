@@ -137,6 +137,13 @@ public final class SweepPlan {
     return new KeySelection.Recent(retiredCounts, lastCounts, shareIndex, shareCount);
   }
 
+  /** Returns empty unless the workload has read through the secondary index. */
+  Optional<KeySelection> selectIndexBuckets(InvocationCounts lastCounts) {
+    return context.getConfiguration().workload().options().hasIndexQueries()
+        ? Optional.of(new KeySelection.IndexBuckets(retiredCounts, lastCounts))
+        : Optional.empty();
+  }
+
   List<Integer> listOlderRanges() {
     return List.copyOf(indexByOlderRange.keySet());
   }

@@ -50,7 +50,7 @@ final class SweptCluster {
     var database = configuration.database();
     name = database.namesClusters() ? database.formatClusterName(index) : "the database";
     marker = new KeySelection.Marker(KeyLayout.computeMarkerKey(index, context.run().runId()));
-    abortMillis = 2L * configuration.workload().options().timeoutMillis();
+    abortMillis = configuration.workload().options().computeAbortMillis();
     // If dirty reads are permitted, the server must also have ended every abandoned transaction.
     boolean forbidsDirtyReads =
         configuration.consistencyModels().stream()
@@ -60,7 +60,7 @@ final class SweptCluster {
       nodes.add(new SweptNode(context, supervisors.nodes(), nodes.size(), node.name()));
     }
     tasks = new WorkerTasks(context, supervisors.workers(), index);
-    reads = new PendingReads(nodes, tasks, plan, index);
+    reads = new PendingReads(nodes, tasks, plan, new IndexDifferences(context), index);
     exemptions = new NodeExemptions(context, supervisors, index, nodes);
     evidence = new SweepEvidence(context, index, name, nodes, exemptions);
   }

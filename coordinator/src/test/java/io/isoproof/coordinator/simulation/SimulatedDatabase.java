@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
@@ -80,6 +81,9 @@ final class SimulatedDatabase {
 
   /** Tests a node index and a key. True if the sweep's reads of that key fail on that node. */
   BiPredicate<Integer, Long> failsRead = (_, _) -> false;
+
+  /** Tests a node index. True while its secondary index differs from its table. */
+  IntPredicate hasStaleIndex = _ -> false;
 
   /** Maps the node that a pinned read is for to the node that serves it. */
   IntUnaryOperator readRouter = IntUnaryOperator.identity();

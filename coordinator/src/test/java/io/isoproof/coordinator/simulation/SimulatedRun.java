@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.api.ReadPattern;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.config.HealthSection;
@@ -535,7 +536,10 @@ final class SimulatedRun {
             workload.processCount(),
             workload.rate(),
             new WorkloadOptions(
-                shapes, workload.options().lookahead(), workload.options().timeoutMillis())),
+                shapes,
+                workload.options().lookahead(),
+                workload.options().timeoutMillis(),
+                Set.of(ReadPattern.values()))),
         base.recording(),
         base.faults(),
         base.timeouts(),

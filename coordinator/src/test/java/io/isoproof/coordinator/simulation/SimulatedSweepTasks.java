@@ -49,8 +49,22 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
   private ReadResult runRead(NodeRead read, ExpectedDigests digests) {
     List<Long> keys = listKeys(read.keys());
     if (keys.isEmpty()) {
+      String difference =
+          read.keys() instanceof KeySelection.IndexBuckets
+                  && worker.database.hasStaleIndex.test(read.nodeIndex())
+              ? "has a stale index"
+              : null;
       return new ReadResult(
-          ReadResult.Status.ANSWERED, 0, 0, List.of(), List.of(), List.of(), null, null, null);
+          ReadResult.Status.ANSWERED,
+          0,
+          0,
+          List.of(),
+          List.of(),
+          List.of(),
+          null,
+          null,
+          null,
+          difference);
     }
     boolean joinsCycles = !worker.database.pinsReads && read.keys() instanceof KeySelection.Recent;
     List<Long> failedKeys =
@@ -135,6 +149,7 @@ record SimulatedSweepTasks(SimulatedWorker worker) {
     return switch (selection) {
       case KeySelection.Marker marker -> List.of(marker.key());
       case KeySelection.Listed listed -> listed.keys();
+      case KeySelection.IndexBuckets _ -> List.of();
       case KeySelection.Recent recent -> {
         var share =
             new SweepShare(

@@ -34,6 +34,11 @@ record KeyChunks(KeyLayout layout, int chunkSize, @Nullable ExpectedDigests dige
           splitKeys(listed.keys().stream()).map(keys -> createChunk(keys, List.of()));
       case KeySelection.Recent recent -> streamRecentChunks(recent);
       case KeySelection.Older older -> streamOlderChunks(older);
+      case KeySelection.IndexBuckets buckets ->
+          IndexComparison.streamBuckets(layout, buckets.retiredCounts(), buckets.lastCounts())
+              .sorted()
+              .gather(Gatherers.windowFixed(IndexComparison.MAX_BUCKET_COUNT))
+              .map(keys -> createChunk(keys, List.of()));
     };
   }
 

@@ -211,10 +211,7 @@ final class NodeReader {
             open.keys.subList(open.readCount, open.readCount + keyCount));
     long startNanos = System.nanoTime();
     attempt = new Attempt(keyCount, startNanos);
-    Optional<Node> answeringNode =
-        open.digest != null && open.digest.isOpen()
-            ? session.tryReadInto(open.digest, reads)
-            : session.tryRead(reads, open.progress.isRecent());
+    Optional<Node> answeringNode = runReads(open, reads);
     if (answeringNode.isEmpty()) {
       recordFailure(attempt);
       return;
@@ -227,6 +224,16 @@ final class NodeReader {
     open.progress.addReads(answeringNode.get().index(), session.isPinned(), reads, startNanos);
     target.recordSuccess();
     context.metrics.countSweptKeys(keyCount);
+  }
+
+  private Optional<Node> runReads(OpenChunk open, List<MicroOperation> reads)
+      throws InterruptedException {
+    if (open.progress.comparesIndex()) {
+      return IndexComparison.compareBuckets(session, reads, open.progress);
+    }
+    return open.digest != null && open.digest.isOpen()
+        ? session.tryReadInto(open.digest, reads)
+        : session.tryRead(reads, open.progress.isRecent());
   }
 
   private void recordFailure(Attempt failed) {

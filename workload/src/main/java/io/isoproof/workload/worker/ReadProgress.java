@@ -34,6 +34,7 @@ final class ReadProgress {
   private long keyCount;
   private long routedKeyCount;
   private boolean hasUnpinnedRead;
+  private @Nullable String indexDifference;
 
   ReadProgress(NodeRead read, KeyChunks chunks) {
     this.read = read;
@@ -42,7 +43,8 @@ final class ReadProgress {
         switch (read.keys()) {
           case KeySelection.Marker marker -> List.of(marker.key());
           case KeySelection.Listed listed -> listed.keys();
-          case KeySelection.Recent _, KeySelection.Older _ -> List.of();
+          case KeySelection.Recent _, KeySelection.Older _, KeySelection.IndexBuckets _ ->
+              List.of();
         };
   }
 
@@ -53,6 +55,15 @@ final class ReadProgress {
   /** Returns whether these reads take part in cycles if the plugin cannot pin them. */
   boolean isRecent() {
     return read.keys() instanceof KeySelection.Recent;
+  }
+
+  /** Returns whether each key of a chunk is the first of a bucket for {@link IndexComparison}. */
+  boolean comparesIndex() {
+    return read.keys() instanceof KeySelection.IndexBuckets;
+  }
+
+  synchronized void addIndexDifference(String description) {
+    indexDifference = description;
   }
 
   synchronized @Nullable Chunk pollChunk() {
@@ -105,6 +116,7 @@ final class ReadProgress {
             ? null
             : new ReadTiming(
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastAnswerNanos),
-                Histograms.encodeHistogram(latencies)));
+                Histograms.encodeHistogram(latencies)),
+        indexDifference);
   }
 }

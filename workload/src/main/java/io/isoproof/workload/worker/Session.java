@@ -123,6 +123,13 @@ final class Session {
                 == Outcome.OK);
   }
 
+  /** As {@link #tryRead}, but records nothing. */
+  Optional<Node> tryReadUnrecorded(List<MicroOperation> reads) throws InterruptedException {
+    return findAnsweringNode(
+        tryConnect()
+            && runImmediately(new Invocation(reads, SweepKind.PINNED), (_, _) -> {}) == Outcome.OK);
+  }
+
   private Optional<Node> findAnsweringNode(boolean hasCommitted) {
     return hasCommitted ? Optional.of(lastContactedNode) : Optional.empty();
   }
@@ -231,8 +238,9 @@ final class Session {
       outcome =
           guard.callWithTimeout(
               () -> {
-                if (invocation.sweepKind == SweepKind.PINNED
-                    || invocation.sweepKind == SweepKind.ROUTED) {
+                if ((invocation.sweepKind == SweepKind.PINNED
+                        || invocation.sweepKind == SweepKind.ROUTED)
+                    && !transaction.hasQueries()) {
                   openClient.scanLists(new ListScan(transaction));
                 } else {
                   openClient.executeTransaction(transaction);

@@ -40,6 +40,9 @@ final class FakePlugin implements DatabasePlugin {
 
   volatile long[] corruptList = {-1};
 
+  /** The key for which queries return no row, or -1. */
+  volatile long keyWithoutIndexEntry = -1;
+
   /** Receives the name of each plugin method that is called, and may block. */
   volatile Consumer<String> callListener = _ -> {};
 
@@ -120,8 +123,8 @@ final class FakePlugin implements DatabasePlugin {
     return Set.copyOf(keysWithUnreadAppend);
   }
 
-  private static void answerQuery(MicroOperation.Read read, Query query, LongList list) {
-    if (!list.isEmpty()) {
+  private void answerQuery(MicroOperation.Read read, Query query, LongList list) {
+    if (!list.isEmpty() && read.key() != keyWithoutIndexEntry) {
       query.addRow(read.key()).setResult(list.toLongArray());
     }
     if (read.key() == query.getLastKey()) {

@@ -383,6 +383,32 @@ class WorkerProcessTest {
   }
 
   @Test
+  void comparesTheIndexWithTheTableAndRecordsNothing() throws Exception {
+    plugin.pinsReads = true;
+    startWorkload(
+        new WorkloadOptions(List.of(new IndexShape()), 2, 2_000, Set.of(ReadPattern.values())),
+        500);
+    long key =
+        writer.transactions.stream()
+            .flatMap(transaction -> transaction.microOperations().stream())
+            .filter(io.isoproof.history.MicroOperation.Append.class::isInstance)
+            .findFirst()
+            .orElseThrow()
+            .key();
+    KeySelection buckets =
+        new KeySelection.IndexBuckets(InvocationCounts.ZERO, getInvocationCounts());
+    readKeys(1, buckets); // Ends the workload.
+
+    assertThat(readKeys(1, buckets))
+        .returns(ReadResult.Status.ANSWERED, ReadResult::status)
+        .returns(null, ReadResult::indexDifference);
+    plugin.keyWithoutIndexEntry = key;
+    assertThat(readKeys(1, buckets).indexDifference())
+        .matches("returns \\[.+] for key " + key + ", but no row through its secondary index");
+    assertThat(writer.transactions).isEmpty();
+  }
+
+  @Test
   void pauseMayOutlastTheTimeout() throws Exception {
     AtomicInteger pauseCount = new AtomicInteger();
     plugin.interceptor =
