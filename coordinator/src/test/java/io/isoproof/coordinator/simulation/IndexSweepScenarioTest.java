@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ClusterSwept.NodeResult;
 import io.isoproof.run.log.ClusterSwept.Status;
-import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.workload.shape.IndexShape;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,10 +36,13 @@ class IndexSweepScenarioTest {
   @CsvSource({"50000, VALID, PASSED", "70000, UNHEALTHY, FAILED"})
   void indexHasTheRecoveryTimeoutToAgreeWithItsTable(
       int staleMillis, Kind expectedKind, Status expectedStatus) {
+    AtomicLong firstReadMillis = new AtomicLong(Long.MAX_VALUE);
     run.database.hasStaleIndex =
-        nodeIndex ->
-            nodeIndex == 1
-                && simulator.getNowMillis() < run.getStartMillis(RunPhase.SWEEPING) + staleMillis;
+        nodeIndex -> {
+          long nowMillis = simulator.getNowMillis();
+          return nodeIndex == 1
+              && nowMillis - firstReadMillis.accumulateAndGet(nowMillis, Math::min) < staleMillis;
+        };
 
     run.awaitEnd();
 
@@ -56,6 +59,6 @@ class IndexSweepScenarioTest {
         .map(NodeResult::status)
         .containsExactly(Status.PASSED, expectedStatus, Status.PASSED);
     assertThat(result.nodes().get(1).detail())
-        .isEqualTo(expectedKind == Kind.VALID ? "lacks no append" : "has a stale index, after 1m");
+        .isEqualTo(expectedKind == Kind.VALID ? "lacks no append" : "has a stale index, after 60s");
   }
 }
