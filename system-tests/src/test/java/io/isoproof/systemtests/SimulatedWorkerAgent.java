@@ -162,7 +162,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               0,
               false,
               0,
-              0L);
+              0L, null);
       sendRequest(
           connection,
           new CoordinatorRequest.Report(

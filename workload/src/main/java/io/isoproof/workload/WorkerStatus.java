@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasReceivedRequest if true, the process ignores any further {@link WorkerRequest.Start}
  * @param recordedBatchCount this stream's batches that a majority has acknowledged
  * @param driverLoadMillis how long the plugin's {@code loadDriver} took, or null until it returns
+ * @param pendingTaskId the task that runs or is about to, unless it is cancelled; or null
  */
 public record WorkerStatus(
     int streamId,
@@ -41,7 +42,8 @@ public record WorkerStatus(
     long workloadMillis,
     boolean hasReceivedRequest,
     long recordedBatchCount,
-    @Nullable Long driverLoadMillis) {
+    @Nullable Long driverLoadMillis,
+    @Nullable Long pendingTaskId) {
   public boolean hasCompletedTask(long taskId) {
     return lastResult != null && lastResult.taskId() == taskId;
   }

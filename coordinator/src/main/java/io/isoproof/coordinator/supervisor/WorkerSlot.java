@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.supervisor;
 
+import java.util.Objects;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fleet.AgentSession;
@@ -577,11 +578,16 @@ public final class WorkerSlot {
         .map(WorkerStatus::lastResult);
   }
 
-  /** Sends {@code request} at once if it is new. Repeated calls resend it at intervals. */
+  /** Sends {@code request} at once if it is new. Repeated calls resend it at intervals, but for
+   * a read that the process is running, because that has the digests of a whole run. */
   public void sendRequest(WorkerRequest request) {
     if (!request.equals(lastRequest)) {
       lastRequest = request;
       resendThrottle.resetInterval();
+    } else if (request instanceof WorkerRequest.Read read
+        && status != null
+        && Objects.equals(status.pendingTaskId(), read.taskId())) {
+      return;
     }
     findReadyAgent()
         .filter(_ -> resendThrottle.tryAcquire())

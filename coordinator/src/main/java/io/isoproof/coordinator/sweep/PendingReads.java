@@ -150,6 +150,9 @@ final class PendingReads {
                     readsByTask
                         .get(taskIndex)
                         .add(new NodeRead(read.nodeIndex(), plan.selectOlderKeys(ranges))));
+      } else if (read.keys() instanceof KeySelection.Recent recent) {
+        // One stream records a key's equal lists from all nodes for little more than the first.
+        readsByTask.get(recent.shareIndex() % readsByTask.size()).add(read);
       } else {
         readsByTask.get(otherReadCount++ % readsByTask.size()).add(read);
       }

@@ -38,7 +38,7 @@ class WorkloadMetricsTest {
             0,
             true,
             1,
-            0L),
+            0L, null),
         nowMillis);
   }
 

@@ -14,8 +14,8 @@ import java.util.Queue;
  * the recorders. They have no micro-operations, so any of them suits any range. Thread-safe.
  */
 final class RangeInvocations {
-  /** Lasts for about 100 ms of reads on four cores. */
-  private static final int LOOKAHEAD = 256;
+  /** Lasts for about half a second, in which the recorders may be busy with lists. */
+  private static final int LOOKAHEAD = 1_024;
 
   private final OperationLog log;
   private final Queue<Invocation> invocations = new ArrayDeque<>();

@@ -83,6 +83,10 @@ final class TaskQueue {
     return tasks.isEmpty() ? Phase.IDLE : tasks.getFirst().phase;
   }
 
+  synchronized @Nullable Long findPendingTaskId() {
+    return tasks.isEmpty() || tasks.getLast().cancelled ? null : tasks.getLast().id;
+  }
+
   synchronized @Nullable TaskResult getLastResult() {
     return lastResult;
   }

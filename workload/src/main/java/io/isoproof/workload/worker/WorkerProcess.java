@@ -264,7 +264,7 @@ public final class WorkerProcess implements AutoCloseable {
             context.activity.readWorkloadMillis(),
             hasReceivedRequest,
             context.log.getRecordedBatchCount(),
-            driverLoadMillis);
+            driverLoadMillis, tasks.findPendingTaskId());
     hasReportedStatus = true;
     statusListener.accept(status);
   }

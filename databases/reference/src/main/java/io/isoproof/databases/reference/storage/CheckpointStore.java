@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.storage;
 
+import static io.isoproof.databases.reference.storage.DocumentPage.findPageNumber;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -41,6 +42,9 @@ public final class CheckpointStore implements AutoCloseable {
 
   private static final byte[] END_OF_RECORDS = {};
 
+  /** A seek cannot use the Bloom filters, so fewer consecutive pages are read one by one. */
+  private static final int MIN_SCAN_PAGE_COUNT = 8;
+
   private final Path importFile;
   private final Options options;
   private final ReadOptions readOptions;
@@ -79,22 +83,58 @@ public final class CheckpointStore implements AutoCloseable {
   }
 
   ByteBuffer readElements(long key) {
-    return readPage(DocumentPage.findPageNumber(key)).getElements(key);
+    return readPage(findPageNumber(key)).getElements(key);
   }
 
   /** Returns the elements of each of {@code keys}. Neighboring keys share the read of a page. */
   ByteBuffer[] readElements(long[] keys) {
     ByteBuffer[] elements = new ByteBuffer[keys.length];
-    for (int index = 0; index < keys.length; ) {
-      long pageNumber = DocumentPage.findPageNumber(keys[index]);
-      DocumentPage page = readPage(pageNumber);
-      for (;
-          index < keys.length && DocumentPage.findPageNumber(keys[index]) == pageNumber;
-          index++) {
-        elements[index] = page.getElements(keys[index]);
+    for (int start = 0, end; start < keys.length; start = end) {
+      end = findEndOfConsecutivePages(keys, start);
+      long firstPageNumber = findPageNumber(keys[start]);
+      DocumentPage[] pages =
+          readPages(firstPageNumber, (int) (findPageNumber(keys[end - 1]) - firstPageNumber + 1));
+      for (int index = start; index < end; index++) {
+        elements[index] =
+            pages[(int) (findPageNumber(keys[index]) - firstPageNumber)].getElements(keys[index]);
       }
     }
     return elements;
+  }
+
+  private static int findEndOfConsecutivePages(long[] keys, int start) {
+    int end = start + 1;
+    for (; end < keys.length; end++) {
+      long distance = findPageNumber(keys[end]) - findPageNumber(keys[end - 1]);
+      if (distance != 0 && distance != 1) {
+        break;
+      }
+    }
+    return end;
+  }
+
+  private DocumentPage[] readPages(long firstPageNumber, int pageCount) {
+    DocumentPage[] pages = new DocumentPage[pageCount];
+    // Negative numbers follow the others in RocksDB's order, so a scan cannot cross zero.
+    if (pageCount < MIN_SCAN_PAGE_COUNT || firstPageNumber < 0) {
+      Arrays.setAll(pages, index -> readPage(firstPageNumber + index));
+      return pages;
+    }
+    Arrays.fill(pages, DocumentPage.EMPTY);
+    try (RocksIterator records = database.newIterator(readOptions)) {
+      for (records.seek(encodeLong(firstPageNumber)); records.isValid(); records.next()) {
+        long index = ByteBuffer.wrap(records.key()).getLong() - firstPageNumber;
+        if (index < 0 || index >= pageCount) {
+          break;
+        }
+        pages[(int) index] = new DocumentPage(records.value());
+      }
+      records.status();
+    } catch (RocksDBException e) {
+      throw new UncheckedIOException(
+          new IOException("Cannot read " + pageCount + " pages from page " + firstPageNumber, e));
+    }
+    return pages;
   }
 
   PrefetchedDocuments prefetchDocuments(long[] keys) {
@@ -142,7 +182,7 @@ public final class CheckpointStore implements AutoCloseable {
   private static Map<Long, List<Map.Entry<Long, ByteBuffer>>> groupByPage(
       List<Map.Entry<Long, ByteBuffer>> documents) {
     return documents.stream()
-        .collect(Collectors.groupingBy(document -> DocumentPage.findPageNumber(document.getKey())));
+        .collect(Collectors.groupingBy(document -> findPageNumber(document.getKey())));
   }
 
   /** Writes a consistent copy of the records that checkpoints after {@code baseIndex} wrote. */

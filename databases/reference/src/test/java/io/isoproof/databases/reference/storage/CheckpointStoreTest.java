@@ -84,6 +84,7 @@ class CheckpointStoreTest {
         long[] keys = random.longs(keyCount, -400, 400).toArray();
         assertPrefetchEqualsSingleReads(store, keys);
         assertPrefetchEqualsSingleReads(store, Arrays.stream(keys).distinct().toArray());
+        assertPrefetchEqualsSingleReads(store, Arrays.stream(keys).map(Math::abs).toArray());
       }
     }
   }
