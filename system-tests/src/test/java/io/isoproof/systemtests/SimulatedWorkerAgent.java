@@ -162,7 +162,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               0,
               false,
               0,
-              0L, null);
+              0L,
+              null);
       sendRequest(
           connection,
           new CoordinatorRequest.Report(

@@ -1,6 +1,5 @@
 package io.isoproof.coordinator.supervisor;
 
-import java.util.Objects;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.coordinator.fleet.AgentSession;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -578,8 +578,10 @@ public final class WorkerSlot {
         .map(WorkerStatus::lastResult);
   }
 
-  /** Sends {@code request} at once if it is new. Repeated calls resend it at intervals, but for
-   * a read that the process is running, because that has the digests of a whole run. */
+  /**
+   * Sends {@code request} at once if it is new. Repeated calls resend it at intervals, but for a
+   * read that the process is running, because that has the digests of a whole run.
+   */
   public void sendRequest(WorkerRequest request) {
     if (!request.equals(lastRequest)) {
       lastRequest = request;

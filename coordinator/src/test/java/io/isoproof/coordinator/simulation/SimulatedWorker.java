@@ -382,7 +382,8 @@ final class SimulatedWorker extends SimulatedProcess {
             activityTracker == null ? 0 : activityTracker.readWorkloadMillis(),
             hasReceivedRequest,
             batchCount,
-            isDriverLoaded() ? driverLoadMillis : null, !stopping && task instanceof WorkerRequest.Read read ? read.taskId() : null);
+            isDriverLoaded() ? driverLoadMillis : null,
+            !stopping && task instanceof WorkerRequest.Read read ? read.taskId() : null);
     takeCounts();
     output.accept(status);
   }

@@ -38,7 +38,8 @@ class WorkloadMetricsTest {
             0,
             true,
             1,
-            0L, null),
+            0L,
+            null),
         nowMillis);
   }
 

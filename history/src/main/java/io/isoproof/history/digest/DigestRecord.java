@@ -29,7 +29,11 @@ public record DigestRecord(
   }
 
   public String encodeJson() {
-    return MAPPER.valueToTree(this).toString();
+    try {
+      return MAPPER.writeValueAsString(this);
+    } catch (JsonProcessingException e) {
+      throw new IllegalStateException("cannot encode the digest of transaction " + transaction, e);
+    }
   }
 
   static DigestRecord decodeJson(String json) {

@@ -264,7 +264,8 @@ public final class WorkerProcess implements AutoCloseable {
             context.activity.readWorkloadMillis(),
             hasReceivedRequest,
             context.log.getRecordedBatchCount(),
-            driverLoadMillis, tasks.findPendingTaskId());
+            driverLoadMillis,
+            tasks.findPendingTaskId());
     hasReportedStatus = true;
     statusListener.accept(status);
   }

@@ -1,6 +1,7 @@
 package io.isoproof.databases.reference.storage;
 
 import static io.isoproof.databases.reference.storage.DocumentPage.findPageNumber;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
