@@ -2,6 +2,7 @@ package io.isoproof.agent;
 
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunSecretFile;
+import io.isoproof.agent.custom.CustomFaultHost;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
@@ -19,6 +20,7 @@ import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.agent.service.FaultTargets;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.agent.service.RunHost;
@@ -43,11 +45,13 @@ final class LinuxRunHost implements RunHost {
   private final AgentConfiguration configuration;
   private final PluginSettings settings;
   private final Network network;
+  private final CustomFaultHost customFaults;
   private final LinuxProcesses processes;
 
   LinuxRunHost(AgentConfiguration configuration, PluginSettings settings) throws IOException {
     this.configuration = configuration;
     this.settings = settings;
+    customFaults = new CustomFaultHost(configuration, settings);
     synchronizeRunSecret();
     network = Network.open(configuration, settings::getPublicAssignment, settings.getPortCount());
     processes = new LinuxProcesses(configuration, settings, network);
@@ -99,7 +103,17 @@ final class LinuxRunHost implements RunHost {
 
   @Override
   public Optional<FaultType> findFaultType(String kind) {
-    return FaultTypes.findBuiltInType(kind);
+    return FaultTypes.findBuiltInType(kind).or(() -> customFaults.findType(kind));
+  }
+
+  @Override
+  public FaultTargets getFaultTargets() {
+    return customFaults;
+  }
+
+  @Override
+  public Optional<String> findFaultProblem(String node) {
+    return customFaults.findProblem(node);
   }
 
   @Override

@@ -117,6 +117,15 @@ public interface DatabasePlugin {
   }
 
   /**
+   * Returns the kinds of fault that only this database has, such as a primary's step-down.
+   *
+   * @param options the options of scope {@code TEST} that all clusters share
+   */
+  default List<NodeFaultType> getFaultTypes(Map<String, String> options) {
+    return List.of();
+  }
+
+  /**
    * Returns one process's handle on the cluster. The nodes may be down, so this must not connect.
    *
    * @throws IllegalArgumentException if the options or the node count are invalid

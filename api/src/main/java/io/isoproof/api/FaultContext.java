@@ -1,6 +1,7 @@
 package io.isoproof.api;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 
 /**
@@ -13,6 +14,27 @@ public interface FaultContext {
 
   /** Returns the value of each {@link FaultType#getParameters parameter}, by name. */
   Map<String, String> getParameters();
+
+  Node getNode() throws IOException;
+
+  /** Returns the node's cluster, with the options of all scopes. */
+  Cluster getCluster() throws IOException;
+
+  /** Returns the directory that {@link NodeLauncher} gets for the node. */
+  Path getDirectory();
+
+  /**
+   * Returns a directory for the files that the undo needs. It is empty before the application, and
+   * is deleted after the undo.
+   */
+  Path getStateDirectory();
+
+  /**
+   * Returns the variables that each process which the fault starts must have. They describe the
+   * node and the fault. Isoproof kills the processes with them before and after each undo, also
+   * those of an earlier agent, and when a step times out.
+   */
+  Map<String, String> getEnvironment() throws IOException;
 
   /**
    * Sends SIGKILL to all of the node's processes, and waits for their exit. An undo may call it

@@ -20,8 +20,8 @@ public sealed interface FaultType permits NodeFaultType, LinkFaultType {
   }
 
   /**
-   * Returns what this machine lacks for the fault, with the remedy. An agent asks once, at its
-   * start. A run that needs the fault there is refused.
+   * Returns what this machine lacks for the fault, with the remedy. A run that needs the fault
+   * there is refused.
    */
   default Optional<String> findMissingRequirement() {
     return Optional.empty();

@@ -1,6 +1,7 @@
 package io.isoproof.api;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceConfigurationError;
@@ -8,6 +9,7 @@ import java.util.ServiceLoader;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Loads the built-in plugins and those in users' jars. */
 public final class Plugins {
@@ -23,23 +25,36 @@ public final class Plugins {
    * @throws IllegalArgumentException if a jar is unreadable, or a plugin in it cannot be loaded
    */
   public static SortedMap<String, DatabasePlugin> loadPlugins(List<Path> jars) {
+    SortedMap<String, DatabasePlugin> plugins = new TreeMap<>();
+    loadServices(DatabasePlugin.class, jars, plugin -> plugins.put(plugin.getName(), plugin));
+    return plugins;
+  }
+
+  /**
+   * Returns the kinds of fault that {@code jars} add to every plugin.
+   *
+   * @throws IllegalArgumentException as {@link #loadPlugins} does
+   */
+  public static List<NodeFaultType> loadFaultTypes(List<Path> jars) {
+    List<NodeFaultType> types = new ArrayList<>();
+    loadServices(NodeFaultType.class, jars, types::add);
+    return types;
+  }
+
+  private static <T> void loadServices(Class<T> service, List<Path> jars, Consumer<T> consumer) {
     ClassLoader loader = Plugins.class.getClassLoader();
     if (!jars.isEmpty()) {
       loader = LOADERS.computeIfAbsent(List.copyOf(jars), PluginClassLoader::new);
       Thread.currentThread().setContextClassLoader(loader);
     }
-    SortedMap<String, DatabasePlugin> plugins = new TreeMap<>();
     try {
-      for (DatabasePlugin plugin : ServiceLoader.load(DatabasePlugin.class, loader)) {
-        plugins.put(plugin.getName(), plugin);
-      }
+      ServiceLoader.load(service, loader).forEach(consumer);
     } catch (ServiceConfigurationError | LinkageError e) {
       throw new IllegalArgumentException(
           "cannot load a plugin from %s: %s%s"
               .formatted(jars, e, e.getCause() == null ? "" : ", caused by " + e.getCause()),
           e);
     }
-    return plugins;
   }
 
   /**

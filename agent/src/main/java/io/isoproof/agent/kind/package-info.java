@@ -1,4 +1,4 @@
-/** The kinds of fault: one class for each. */
+/** The built-in kinds of fault: one class for each. */
 @NullMarked
 package io.isoproof.agent.kind;
 

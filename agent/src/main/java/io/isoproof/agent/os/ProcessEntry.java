@@ -195,7 +195,7 @@ public record ProcessEntry(
   }
 
   /** Returns whether the process was started with {@code assignment} in its environment. */
-  boolean hasEnvironmentEntry(String assignment) {
+  public boolean hasEnvironmentEntry(String assignment) {
     return readText(new File(PROC, pid + "/environ")).orElse("").contains(assignment + "\0");
   }
 }

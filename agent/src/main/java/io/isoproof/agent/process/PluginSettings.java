@@ -1,6 +1,7 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.config.AgentConfiguration;
+import io.isoproof.agent.config.FaultCommand;
 import io.isoproof.agent.config.OptionDigests;
 import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.protocol.OptionRequirement;
@@ -56,6 +57,9 @@ public final class PluginSettings {
         configuration.databaseOptions().getOrDefault(run.pluginName(), Map.of());
 
     localOptions = selectOptions(Scope.LOCAL, configured);
+    configured.entrySet().stream()
+        .filter(option -> FaultCommand.isOptionName(option.getKey()))
+        .forEach(option -> localOptions.put(option.getKey(), option.getValue()));
     optionViolation =
         run.optionRequirements().isEmpty()
             ? null
@@ -74,7 +78,8 @@ public final class PluginSettings {
             run.clusterOptions().stream().map(this::selectOverrides).toList(),
             run.logPatterns(),
             run.optionRequirements(),
-            run.volumeBytes());
+            run.volumeBytes(),
+            run.customFaults());
     this.awaitingSecrets = awaitingSecrets;
     acceptSecretOptions(configured);
     acceptSecrets(run);
@@ -95,7 +100,7 @@ public final class PluginSettings {
     }
   }
 
-  private static List<Path> listJars(AgentConfiguration configuration) {
+  public static List<Path> listJars(AgentConfiguration configuration) {
     return configuration.pluginJars().stream().map(Path::of).toList();
   }
 
@@ -106,7 +111,7 @@ public final class PluginSettings {
             .map(PluginOption::name)
             .toList();
     for (String name : names) {
-      if (!allowedNames.contains(name)) {
+      if (!allowedNames.contains(name) && !FaultCommand.isOptionName(name)) {
         throw new IllegalArgumentException(
             "database-options.%s.%s is not a local option; the local options are %s"
                 .formatted(plugin.getName(), name, allowedNames));
@@ -180,6 +185,15 @@ public final class PluginSettings {
     return !publicAssignment.recorderAddresses().equals(previous.recorderAddresses());
   }
 
+  public DatabasePlugin getPlugin() {
+    return plugin;
+  }
+
+  /** Returns the options of scope LOCAL, and the commands of the user's kinds of fault. */
+  public Map<String, String> getLocalOptions() {
+    return Map.copyOf(localOptions);
+  }
+
   public int getPortCount() {
     return plugin.getPortCount();
   }
@@ -206,7 +220,7 @@ public final class PluginSettings {
     return publicAssignment;
   }
 
-  SecretRedactor createRedactor() {
+  public SecretRedactor createRedactor() {
     return new SecretRedactor(plugin, mergePrivateOptions());
   }
 
@@ -222,7 +236,7 @@ public final class PluginSettings {
   }
 
   /** Returns the cluster with the options of all scopes, for connections to it. */
-  Cluster createCluster(int clusterIndex) throws IOException {
+  public Cluster createCluster(int clusterIndex) throws IOException {
     if (optionViolation != null) {
       throw new IOException(optionViolation);
     }

@@ -33,11 +33,13 @@ public record RunAssignment(
     List<Map<String, String>> clusterOptions,
     List<String> logPatterns,
     List<OptionRequirement> optionRequirements,
-    long volumeBytes) {
+    long volumeBytes,
+    CustomFaults customFaults) {
   private static final int MAX_RUN_ID_LENGTH = 32;
 
   public RunAssignment {
     clusterOptions = Objects.requireNonNullElse(clusterOptions, List.of(Map.of()));
+    customFaults = Objects.requireNonNullElse(customFaults, CustomFaults.NONE);
     logPatterns = Objects.requireNonNullElse(logPatterns, List.of());
     optionRequirements = Objects.requireNonNullElse(optionRequirements, List.of());
   }
@@ -56,7 +58,8 @@ public record RunAssignment(
         List.of(Map.of()),
         List.of(),
         List.of(),
-        0);
+        0,
+        CustomFaults.NONE);
   }
 
   /** Returns this assignment with {@code options} in place of the common ones. */
@@ -69,7 +72,8 @@ public record RunAssignment(
         clusterOptions,
         logPatterns,
         optionRequirements,
-        volumeBytes);
+        volumeBytes,
+        customFaults);
   }
 
   /** Returns one cluster as its plugin sees it: with its own run ID, and node indexes from 0. */
@@ -127,7 +131,8 @@ public record RunAssignment(
         clusterOptions,
         logPatterns,
         optionRequirements,
-        volumeBytes);
+        volumeBytes,
+        customFaults);
   }
 
   public Optional<Node> findNode(String name) {

@@ -1,8 +1,11 @@
 package io.isoproof.agent.service;
 
 import io.isoproof.agent.fault.Fault.ProcessFault;
+import io.isoproof.api.Cluster;
 import io.isoproof.api.FaultContext;
+import io.isoproof.api.Node;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 
 /** One step of a fault on one supervised process. Thread-safe. */
@@ -17,6 +20,7 @@ public final class ProcessFaultContext implements FaultContext {
     String guardTransition(Transition transition) throws IOException;
   }
 
+  private final RunHost runHost;
   private final long faultId;
   private final ProcessFault fault;
   private final SupervisedProcess process;
@@ -25,11 +29,13 @@ public final class ProcessFaultContext implements FaultContext {
 
   /** {@code onInjected} is run when the process is told to exit, before the wait for its exit. */
   ProcessFaultContext(
+      RunHost runHost,
       long faultId,
       ProcessFault fault,
       SupervisedProcess process,
       TransitionGuard guard,
       Runnable onInjected) {
+    this.runHost = runHost;
     this.faultId = faultId;
     this.fault = fault;
     this.process = process;
@@ -50,6 +56,35 @@ public final class ProcessFaultContext implements FaultContext {
   @Override
   public Map<String, String> getParameters() {
     return fault.parameters();
+  }
+
+  private String getName() {
+    return process.getRecord().request().name();
+  }
+
+  @Override
+  public Node getNode() throws IOException {
+    return runHost.getFaultTargets().getNode(getName());
+  }
+
+  @Override
+  public Cluster getCluster() throws IOException {
+    return runHost.getFaultTargets().getCluster(getName());
+  }
+
+  @Override
+  public Path getDirectory() {
+    return runHost.getFaultTargets().getDirectory(getName());
+  }
+
+  @Override
+  public Path getStateDirectory() {
+    return runHost.getFaultTargets().getStateDirectory(faultId, getName());
+  }
+
+  @Override
+  public Map<String, String> getEnvironment() throws IOException {
+    return runHost.getFaultTargets().getEnvironment(faultId, getName());
   }
 
   @Override

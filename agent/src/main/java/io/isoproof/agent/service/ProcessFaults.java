@@ -109,13 +109,21 @@ final class ProcessFaults {
       SupervisedProcess process,
       Runnable onInjected)
       throws Exception {
-    return type.applyFault(
-        new ProcessFaultContext(
-            faultId,
-            fault,
-            process,
-            transition -> runUnlessEnded(faultId, process, transition),
-            onInjected));
+    String evidence =
+        type.applyFault(
+            new ProcessFaultContext(
+                runHost,
+                faultId,
+                fault,
+                process,
+                transition -> runUnlessEnded(faultId, process, transition),
+                onInjected));
+    if (type.getEffect().haltsTargets() && !process.getRecord().faultIds().contains(faultId)) {
+      throw new IOException(
+          "%s has the effect %s, but left the node running"
+              .formatted(fault.kind(), type.getEffect()));
+    }
+    return evidence;
   }
 
   private String runUnlessEnded(long faultId, SupervisedProcess process, Transition transition)
@@ -131,9 +139,10 @@ final class ProcessFaults {
   }
 
   /** Returns the context of the steps after the application. They leave a stopped process alone. */
-  private static FaultContext createUndoContext(
+  private FaultContext createUndoContext(
       long faultId, ProcessFault fault, SupervisedProcess process) {
-    return new ProcessFaultContext(faultId, fault, process, process::runUnlessStopped, () -> {});
+    return new ProcessFaultContext(
+        runHost, faultId, fault, process, process::runUnlessStopped, () -> {});
   }
 
   /** See {@link FaultActuator#findLostEffect}. */

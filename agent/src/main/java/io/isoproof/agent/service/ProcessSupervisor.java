@@ -4,6 +4,8 @@ import io.isoproof.agent.protocol.AgentRequest.StartNode;
 import io.isoproof.agent.protocol.AgentRequest.StartProcess;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.transport.RequestFailedException;
+import io.isoproof.transport.RequestFailedException.Reason;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +73,12 @@ final class ProcessSupervisor {
         .filter(found -> found.request().role() != request.role())
         .isPresent()) {
       throw new IOException("The name " + request.name() + " belongs to a process of another role");
+    }
+    if (request.role() == Role.NODE && process.findRecord().isEmpty()) {
+      Optional<String> problem = runHost.findFaultProblem(request.name());
+      if (problem.isPresent()) {
+        throw new RequestFailedException(Reason.INVALID_DECLARATION, problem.get());
+      }
     }
     process.startProcess(request);
     return describeProcess(process);

@@ -33,6 +33,16 @@ public interface RunHost {
 
   Optional<FaultType> findFaultType(String kind);
 
+  /** Only the kinds of fault that a plugin or the user defines need it. */
+  default FaultTargets getFaultTargets() {
+    throw new UnsupportedOperationException("this host has only the built-in kinds of fault");
+  }
+
+  /** Returns why a kind of fault in the schedule cannot be applied to {@code node}. */
+  default Optional<String> findFaultProblem(String node) {
+    return Optional.empty();
+  }
+
   /** Returns the last record that {@link ProcessControl#writeRecord} stored for each process. */
   List<ProcessRecord> readProcessRecords() throws IOException;
 

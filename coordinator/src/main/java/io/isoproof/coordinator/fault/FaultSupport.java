@@ -8,14 +8,12 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
-import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Decides before a run starts whether its machines can apply its faults. */
 public record FaultSupport(
@@ -27,13 +25,8 @@ public record FaultSupport(
    */
   public TestConfiguration restrictFaults(TestConfiguration configuration) {
     ScheduleOptions options = configuration.faults();
-    List<FaultSpecification> faults =
-        Stream.concat(
-                options.randomFaults().stream(),
-                options.fixedFaults().stream().map(ScheduledFault::specification))
-            .distinct()
-            .toList();
-    for (FaultSpecification fault : faults) {
+
+    for (FaultSpecification fault : options.streamFaults().distinct().toList()) {
       Optional<String> problem = findProblem(fault);
       if (problem.isPresent()) {
         if (!options.defaultKinds()) {

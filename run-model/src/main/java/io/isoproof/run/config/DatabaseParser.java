@@ -2,9 +2,13 @@ package io.isoproof.run.config;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isoproof.agent.config.FaultCommand;
 import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.agent.custom.CommandFault;
 import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.FaultEffect;
+import io.isoproof.api.NodeFaultType;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
 import io.isoproof.api.ReadPattern;
@@ -14,11 +18,14 @@ import io.isoproof.run.config.TestConfiguration.DatabaseSection;
 import io.isoproof.run.schedule.ClusterNames;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,6 +42,7 @@ final class DatabaseParser {
           "port",
           "options",
           "volume-size",
+          "command-faults",
           "leave-running",
           "host-network");
   static final List<String> SECRET_KEYS = List.of("env", "file");
@@ -45,6 +53,7 @@ final class DatabaseParser {
   private final Path baseDirectory;
   private final List<Path> pluginJars;
   private final DatabasePlugin plugin;
+  private final Map<String, FaultEffect> commandFaults;
   private final YamlMapping options;
 
   DatabaseParser(YamlMapping section, Path baseDirectory) {
@@ -66,12 +75,51 @@ final class DatabaseParser {
             .map(value -> value.asChoice(plugins.keySet()))
             .orElse("reference");
     plugin = requireNonNull(plugins.get(name), "the reference plugin is not on the class path");
+    commandFaults = FaultCatalog.parseCommandFaults(section.getList("command-faults"));
     options = section.getMapping("options", listSettableOptions().map(PluginOption::name).toList());
   }
 
   private Stream<PluginOption> listSettableOptions() {
-    return plugin.getOptions().stream()
-        .filter(option -> !option.equals(PluginOption.ofRunSecret()));
+    return Stream.concat(
+        plugin.getOptions().stream().filter(option -> !option.equals(PluginOption.ofRunSecret())),
+        listFaultCommandNames().stream().map(name -> PluginOption.ofLocal(name, "", null)));
+  }
+
+  private List<String> listFaultCommandNames() {
+    return commandFaults.keySet().stream()
+        .flatMap(kind -> Stream.of(FaultCommand.values()).map(step -> step.formatOptionName(kind)))
+        .toList();
+  }
+
+  private boolean isLauncherOption(String name) {
+    return plugin.getLauncherOptionNames().contains(name) || listFaultCommandNames().contains(name);
+  }
+
+  FaultCatalog createFaultCatalog(DatabaseSection database, boolean usesFleet) {
+    Map<String, String> localOptions = parseLocalOptions();
+    List<Map<String, String>> clusterOptions = new ArrayList<>();
+    for (int index = 0; index < database.countClusters(); index++) {
+      clusterOptions.add(new HashMap<>(database.resolveOptions(index)));
+      clusterOptions.getLast().putAll(localOptions);
+    }
+    FaultCatalog catalog = new FaultCatalog();
+    Consumer<NodeFaultType> addType = type -> catalog.addType(type, clusterOptions, !usesFleet);
+    parseKey("options", () -> plugin.getFaultTypes(database.options()).forEach(addType));
+    parseKey("plugin-jars", () -> Plugins.loadFaultTypes(pluginJars).forEach(addType));
+    parseKey(
+        "command-faults",
+        () ->
+            commandFaults.forEach(
+                (kind, effect) -> addType.accept(new CommandFault(kind, effect, localOptions))));
+    return catalog;
+  }
+
+  private void parseKey(String key, Runnable parser) {
+    try {
+      parser.run();
+    } catch (IllegalArgumentException e) {
+      throw section.createError(key, String.valueOf(e.getMessage()));
+    }
   }
 
   /** Returns the plugin's default model, on which all clusters must agree. */
@@ -187,9 +235,7 @@ final class DatabaseParser {
 
   /** Returns the names of the options that the test file sets and that only agents use. */
   List<String> listLauncherOptionNames() {
-    return parseLocalOptions().keySet().stream()
-        .filter(plugin.getLauncherOptionNames()::contains)
-        .toList();
+    return parseLocalOptions().keySet().stream().filter(this::isLauncherOption).toList();
   }
 
   /** Returns what the local options require of the other machines of a fleet. */
@@ -206,9 +252,7 @@ final class DatabaseParser {
     if (plugin.getUniformOptionNames().contains(name)) {
       return OptionRequirement.Kind.UNIFORM;
     }
-    return plugin.getLauncherOptionNames().contains(name)
-        ? OptionRequirement.Kind.LAUNCHER
-        : OptionRequirement.Kind.CLIENT;
+    return isLauncherOption(name) ? OptionRequirement.Kind.LAUNCHER : OptionRequirement.Kind.CLIENT;
   }
 
   Map<String, String> parseLocalOptions() {

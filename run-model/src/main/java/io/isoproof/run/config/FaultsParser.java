@@ -3,6 +3,7 @@ package io.isoproof.run.config;
 import io.isoproof.agent.fault.PartitionShape;
 import io.isoproof.api.FaultParameter;
 import io.isoproof.api.FaultType;
+import io.isoproof.api.NodeFaultType;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
@@ -28,6 +29,7 @@ final class FaultsParser {
   private static final List<TargetSelector> SELECTORS =
       List.copyOf(EnumSet.complementOf(EnumSet.of(TargetSelector.NAMED)));
 
+  private final FaultCatalog catalog;
   private final List<FaultType> types;
   private final Map<TargetRole, List<String>> processNames;
   private final List<String> faultKeys;
@@ -37,12 +39,13 @@ final class FaultsParser {
   private final Duration runDuration;
 
   FaultsParser(
-      List<FaultType> types,
+      FaultCatalog catalog,
       Map<TargetRole, List<String>> processNames,
       boolean managesNodes,
       int clusterCount,
       Duration runDuration) {
-    this.types = types;
+    this.catalog = catalog;
+    types = catalog.listTypes();
     faultKeys = listFaultKeys(types);
     scheduledFaultKeys = listScheduledFaultKeys(types);
     this.clusterCount = clusterCount;
@@ -148,6 +151,11 @@ final class FaultsParser {
           "kind",
           "faults need nodes that agents start. Replace database.attach with database.nodes, or write 'faults: none'.");
     }
+    Optional<String> problem = catalog.findProblem(type);
+    if (problem.isPresent()) {
+      throw fault.createError(
+          "kind", "cannot apply " + type.getName() + ": " + problem.get() + ".");
+    }
     FaultSpecification untargeted =
         new FaultSpecification(type, role, TargetSelector.ANY)
             .withParameters(parseParameters(fault, type))
@@ -157,14 +165,18 @@ final class FaultsParser {
             .findValue("target")
             .map(target -> parseTarget(target, untargeted))
             .orElseGet(
-                () ->
-                    untargeted.withTargets(
-                        untargeted.dividesTargets() ? TargetSelector.ALL : TargetSelector.ANY,
-                        List.of()));
+                () -> untargeted.withTargets(selectDefaultTarget(type, untargeted), List.of()));
     if (role == TargetRole.DATABASE) {
       specification.findShape().ifPresent(shape -> validateShape(fault, specification, shape));
     }
     return specification;
+  }
+
+  private static TargetSelector selectDefaultTarget(FaultType type, FaultSpecification fault) {
+    if (type instanceof NodeFaultType nodeType && nodeType.targetsPrimaries()) {
+      return TargetSelector.PRIMARIES;
+    }
+    return fault.dividesTargets() ? TargetSelector.ALL : TargetSelector.ANY;
   }
 
   private List<String> listKinds(Predicate<FaultType> filter) {

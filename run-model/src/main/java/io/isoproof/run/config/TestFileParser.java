@@ -3,7 +3,6 @@ package io.isoproof.run.config;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.config.OptionDigests;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.ModelNames;
 import io.isoproof.recorder.RecorderConfiguration;
@@ -246,7 +245,7 @@ public final class TestFileParser {
         workload,
         recording,
         new FaultsParser(
-                FaultTypes.BUILT_IN,
+                databaseParser.createFaultCatalog(database, usesFleet),
                 TestConfiguration.listUnqualifiedNames(database, workload, recording),
                 database.managesNodes(),
                 database.countClusters(),

@@ -74,10 +74,15 @@ public record ScheduleOptions(
         || replayedCount > MAX_CELL_FAULT_COUNT / (1 - JITTER);
   }
 
+  /** Returns the random faults, and then the fixed ones. */
+  public Stream<FaultSpecification> streamFaults() {
+    return Stream.concat(
+        randomFaults.stream(), fixedFaults.stream().map(ScheduledFault::specification));
+  }
+
   /** Returns whether any fault cuts worker processes from the recorders. */
   public boolean partitionsWorkers() {
-    return Stream.concat(
-            randomFaults.stream(), fixedFaults.stream().map(ScheduledFault::specification))
+    return streamFaults()
         .anyMatch(fault -> fault.impairsLinks() && fault.role() == TargetRole.WORKER);
   }
 

@@ -1,9 +1,11 @@
 package io.isoproof.run.state;
 
 import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.agent.protocol.CustomFaults;
 import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
+import io.isoproof.api.FaultEffect;
 import io.isoproof.api.Node;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
@@ -11,6 +13,7 @@ import io.isoproof.run.schedule.TargetRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The part of a {@link RunManifest} that all coordinators of a run share. */
 public record RunDescription(String runId, TestConfiguration configuration, Placement placement) {
@@ -37,7 +40,18 @@ public record RunDescription(String runId, TestConfiguration configuration, Plac
         optionRequirements,
         kinds.stream().anyMatch(FaultTypes::requiresVolume)
             ? configuration.database().volumeBytes()
-            : 0);
+            : 0,
+        listCustomFaults());
+  }
+
+  private CustomFaults listCustomFaults() {
+    Map<String, FaultEffect> effectsByKind = new TreeMap<>();
+    configuration
+        .faults()
+        .streamFaults()
+        .filter(fault -> FaultTypes.findBuiltInType(fault.kind()).isEmpty())
+        .forEach(fault -> effectsByKind.put(fault.kind(), fault.effect()));
+    return new CustomFaults(effectsByKind, configuration.timeouts().heal());
   }
 
   private List<Node> listNodes() {

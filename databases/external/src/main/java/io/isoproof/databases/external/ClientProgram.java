@@ -49,13 +49,18 @@ final class ClientProgram implements LineProcess.Listener {
    * Starts the process, and initializes it in the background, so that a slow start does not count
    * against any worker's timeout.
    *
+   * @param variables added to the environment
    * @param loggedCharacterCount shared by all processes, so that a crash loop cannot fill the disk
    * @param initializationListener runs when the initialization has succeeded or failed
    */
-  ClientProgram(Cluster cluster, AtomicLong loggedCharacterCount, Runnable initializationListener)
+  ClientProgram(
+      Cluster cluster,
+      Map<String, String> variables,
+      AtomicLong loggedCharacterCount,
+      Runnable initializationListener)
       throws IOException {
     this.loggedCharacterCount = loggedCharacterCount;
-    process = new LineProcess(cluster.getOption(ExternalPlugin.CLIENT_COMMAND));
+    process = new LineProcess(cluster.getOption(ExternalPlugin.CLIENT_COMMAND), variables);
     initialization = new FutureTask<>(() -> initializeProgram(cluster));
     process.startThreads(this);
     Thread.startVirtualThread(

@@ -4,13 +4,13 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.support.NodeVariables;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs nodes with the shell commands of the local configuration. */
@@ -127,19 +127,10 @@ record CommandLauncher(Cluster cluster) implements NodeLauncher {
 
   /** Values that came over the network are environment variables, and never part of the script. */
   private List<String> createCommand(List<String> shell, String optionName, Node node) {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "env",
-                "ISOPROOF_RUN_ID=" + cluster.runId(),
-                "ISOPROOF_NODE=" + node.name(),
-                "ISOPROOF_INDEX=" + node.index(),
-                "ISOPROOF_HOST=" + node.host(),
-                "ISOPROOF_PORT=" + node.port(),
-                "ISOPROOF_ADDRESSES="
-                    + cluster.nodes().stream()
-                        .map(Node::formatAddress)
-                        .collect(Collectors.joining(","))));
+    List<String> command = new ArrayList<>(List.of("env"));
+    NodeVariables.createVariables(cluster.runId(), cluster.nodes(), node)
+        .forEach((name, value) -> command.add(name + "=" + value));
+
     command.addAll(shell);
     // After a trailing blank line, bash would not replace itself.
     command.add(cluster.getOption(optionName).stripTrailing());

@@ -4,6 +4,7 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
+import io.isoproof.api.NodeFaultType;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.ReadPattern;
@@ -71,6 +72,8 @@ public final class ExternalPlugin implements DatabasePlugin {
         PluginOption.ofText(
             UNREADABLE_NODES, "The nodes that serve no current data, or non-primaries", null),
         PluginOption.ofText(NON_VOTING_NODES, "The nodes that count toward no majority", null),
+        PluginOption.ofText(
+            ProgramFault.KINDS, "The kinds of fault that the client program applies", ""),
         PluginOption.ofSecret(PASSWORD, "A secret for the client program and for foreground nodes"),
         PluginOption.ofLocal(INITIALIZE_COMMAND, "Prepares a node before its first start", null),
         PluginOption.ofLocal(
@@ -140,6 +143,11 @@ public final class ExternalPlugin implements DatabasePlugin {
   @Override
   public int getPortCount() {
     return PORT_COUNT;
+  }
+
+  @Override
+  public List<NodeFaultType> getFaultTypes(Map<String, String> options) {
+    return ProgramFault.listFaults(options);
   }
 
   @Override

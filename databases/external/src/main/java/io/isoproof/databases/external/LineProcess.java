@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -36,8 +37,10 @@ final class LineProcess {
   /**
    * The process stays in this process's session, so an agent's kill of that session includes it.
    */
-  LineProcess(String command) throws IOException {
-    process = new ProcessBuilder("sh", "-c", command).start();
+  LineProcess(String command, Map<String, String> variables) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder("sh", "-c", command);
+    builder.environment().putAll(variables);
+    process = builder.start();
   }
 
   void startThreads(Listener listener) {

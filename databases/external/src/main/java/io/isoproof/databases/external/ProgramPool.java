@@ -61,7 +61,8 @@ final class ProgramPool implements AutoCloseable {
 
   private synchronized List<ClientProgram> launchPrograms(int userCount) throws IOException {
     while (!closed && userCounts.size() < Math.ceilDiv(userCount, maxUserCount)) {
-      userCounts.put(new ClientProgram(cluster, loggedCharacterCount, this::wakeWaitingUsers), 0);
+      userCounts.put(
+          new ClientProgram(cluster, Map.of(), loggedCharacterCount, this::wakeWaitingUsers), 0);
     }
     return List.copyOf(userCounts.keySet());
   }

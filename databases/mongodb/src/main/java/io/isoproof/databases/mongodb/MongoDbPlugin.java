@@ -4,6 +4,7 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Node;
+import io.isoproof.api.NodeFaultType;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.ReadPattern;
@@ -84,6 +85,11 @@ public final class MongoDbPlugin implements DatabasePlugin {
     return Topology.planTopology(cluster).replicaSets().stream()
         .map(Topology.ReplicaSet::getVoters)
         .toList();
+  }
+
+  @Override
+  public List<NodeFaultType> getFaultTypes(Map<String, String> options) {
+    return List.of(new StepDownFault(), new MoveChunkFault());
   }
 
   @Override
