@@ -6,6 +6,7 @@ revision that of their values, which are their indexes in the transaction.
 """
 import json
 import os
+import random
 import sys
 import threading
 from base64 import b64decode, b64encode
@@ -14,6 +15,7 @@ from contextlib import closing
 from http.client import HTTPConnection, HTTPException
 
 ADMINISTRATION_TIMEOUT_SECONDS = 1
+FAULT_TIMEOUT_SECONDS = 20
 
 
 def encode_text(text):
@@ -96,6 +98,21 @@ class EtcdProgram:
         responses = send_request(connection, "kv/txn", {"success": operations})["responses"]
         return {"reads": [decode_list(response["response_range"])
                           for response in responses if "response_range" in response]}
+
+    def handle_apply_fault(self, request):
+        with closing(connect_to_node(request["node"], FAULT_TIMEOUT_SECONDS)) as connection:
+            header = send_request(connection, "maintenance/status", {})["header"]
+            if request["kind"] == "compact":
+                send_request(connection, "kv/compaction", {"revision": header["revision"], "physical": True})
+                send_request(connection, "maintenance/defragment", {})
+                return {"evidence": f"compacted up to revision {header['revision']}, and defragmented"}
+            members = send_request(connection, "cluster/member/list", {})["members"]
+            successor = random.choice([member for member in members if member["ID"] != header["member_id"]])
+            send_request(connection, "maintenance/transfer-leadership", {"targetID": successor["ID"]})
+            return {"evidence": f"{successor['name']} is the leader"}
+
+    def handle_heal_fault(self, _request):
+        return {"evidence": "nothing must be undone"}
 
     def serve_request(self, request):
         handler = getattr(self, "handle_" + request["type"].replace("-", "_"), lambda _request: None)

@@ -97,6 +97,16 @@ class TutorialTest {
   }
 
   @Test
+  void flippedBitInTheLogIsProven() throws Exception {
+    ProcessBuilder command =
+        IsoproofProcess.createBuilder(
+            "run", tutorialCopy.resolve("python/flip-bit.yaml"), "--directory=run");
+
+    assertThat(runCommand(directory, command, 1)).contains("(1 healed, 0 stuck, 0 without effect)");
+    assertThat(directory.resolve("run/proofs")).isNotEmptyDirectory();
+  }
+
+  @Test
   @ExtendedTest
   void slowStartOfTheClientProgramIsNoOutage() throws Exception {
     Path testFile = tutorialCopy.resolve("python/redis.yaml");

@@ -3,10 +3,12 @@ package io.isoproof.databases.reference;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.NodeFaultType;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.ReadPattern;
 import io.isoproof.databases.reference.client.ReferenceDatabase;
+import io.isoproof.databases.reference.client.StepDownFault;
 import io.isoproof.databases.reference.protocol.Port;
 import io.isoproof.databases.reference.server.ReferenceLauncher;
 import io.isoproof.databases.reference.server.StoreOptions;
@@ -45,6 +47,11 @@ public final class ReferencePlugin implements DatabasePlugin {
   @Override
   public int getPortCount() {
     return Port.values().length;
+  }
+
+  @Override
+  public List<NodeFaultType> getFaultTypes(Map<String, String> options) {
+    return List.of(new StepDownFault());
   }
 
   @Override

@@ -42,6 +42,9 @@ public final class Frames {
   /** Request type. As {@link #READ_APPLIED}, but the lists come from the secondary index. */
   public static final byte READ_APPLIED_INDEX = 4;
 
+  /** Request type without a body. The reply follows the end of the node's leadership. */
+  public static final byte STEP_DOWN = 16;
+
   public static final byte OK = 0;
 
   /** Result: the node executed none of the transactions. */

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -33,6 +35,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 public final class Replica {
   private static final int MAX_ENTRIES_PER_CHECKPOINT = 4096;
   private static final Duration METADATA_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration STEP_DOWN_TIMEOUT = Duration.ofSeconds(5);
 
   private final TransactionEngine engine;
   private final Supplier<Duration> minEntryInterval;
@@ -108,6 +112,27 @@ public final class Replica {
   /** Returns the name of the node that this one believes to be the leader. */
   public Optional<String> findLeaderName() {
     return Optional.ofNullable(raftState.getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  /** Ends this node's leadership. The result is false if it does not lead. */
+  public CompletableFuture<Boolean> stepDown() {
+    if (getLeaderTerm() == Frames.NO_TERM) {
+      return CompletableFuture.completedFuture(false);
+    }
+    try {
+      return server
+          .transferLeadershipAsync(
+              new TransferLeadershipRequest(
+                  ClientId.randomId(),
+                  server.getId(),
+                  groupId,
+                  /* callId= */ 0,
+                  /* newLeader= */ null,
+                  STEP_DOWN_TIMEOUT.toMillis()))
+          .handle((reply, error) -> error == null && reply.isSuccess());
+    } catch (IOException _) {
+      return CompletableFuture.completedFuture(false);
+    }
   }
 
   /** Blocks until replication has stopped because of an error. */

@@ -63,6 +63,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
     queuePacingNotice(context.channel(), requestId);
     switch (type) {
+      case Frames.STEP_DOWN -> stepDown(context.channel(), requestId);
       case Frames.STATUS -> reportStatus(context.channel(), requestId, request);
       case Frames.EXECUTE -> executeTransactions(context.channel(), requestId, request);
       case Frames.READ_APPLIED ->
@@ -81,6 +82,16 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
           Frames.createFrame(channel, requestId, Frames.PACING_NOTICE)
               .writeLong(interval.toNanos()));
     }
+  }
+
+  private void stepDown(Channel channel, long requestId) {
+    replica
+        .stepDown()
+        .thenAccept(
+            succeeded ->
+                channel.writeAndFlush(
+                    Frames.createFrame(
+                        channel, requestId, succeeded ? Frames.OK : Frames.NOT_LEADER)));
   }
 
   private void reportStatus(Channel channel, long requestId, ByteBuf request) {
