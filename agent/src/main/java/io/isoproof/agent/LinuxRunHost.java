@@ -107,6 +107,11 @@ final class LinuxRunHost implements RunHost {
   }
 
   @Override
+  public void shortenFaultSteps() {
+    customFaults.shortenSteps();
+  }
+
+  @Override
   public FaultTargets getFaultTargets() {
     return customFaults;
   }

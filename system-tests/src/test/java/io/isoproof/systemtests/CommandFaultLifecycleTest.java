@@ -1,12 +1,11 @@
 package io.isoproof.systemtests;
 
-import io.isoproof.run.outcome.RunOutcome;
-import io.isoproof.report.ResultsJson;
-import io.isoproof.report.RunResults;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.run.log.FaultState;
+import io.isoproof.report.ResultsJson;
+import io.isoproof.report.RunResults;
 import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.transport.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;

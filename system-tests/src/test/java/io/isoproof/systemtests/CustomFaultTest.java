@@ -55,7 +55,9 @@ class CustomFaultTest {
   private static void awaitFirstRound(TestRun run, int faultCount) throws Exception {
     run.awaitStatus(
         faultCount + " faults are healed",
-        _ -> run.readProgress().lines().filter(line -> line.contains(" healed: ")).count() >= faultCount);
+        _ ->
+            run.readProgress().lines().filter(line -> line.contains(" healed: ")).count()
+                >= faultCount);
   }
 
   /** A run is valid only if each of its kinds had an effect. */
@@ -116,7 +118,7 @@ class CustomFaultTest {
                 - {at: 2s, kind: sticks}
             """)) {
       // A kind without any effect leaves the verdict unknown, which outranks a stuck fault.
- run.awaitExit(2);
+      run.awaitExit(2);
 
       List<FaultRecord> faults = run.readLog().getFaults();
       assertThat(faults)
@@ -131,6 +133,8 @@ class CustomFaultTest {
       assertThat(faults.get(2).detail()).endsWith("unconfirmed-confirm-command exited with code 1");
       assertThat(faults.get(3).detail())
           .contains("ended it early, when ends-confirm-command exited with code 1");
+      assertThat(run.readResults().at("/faults/3/early-ends/0/effect-millis").asLong())
+          .isBetween(1L, 10_000L);
       assertThat(faults.get(4).state()).isEqualTo(FaultState.STUCK);
       assertThat(faults.get(4).detail()).endsWith("undo of sticks did not finish within 3.0 s");
       assertThat(faults.get(4).undoCommand()).startsWith("isoproof heal " + run.getDirectory());

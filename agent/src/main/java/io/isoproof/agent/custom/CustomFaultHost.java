@@ -25,7 +25,7 @@ public final class CustomFaultHost implements FaultTargets {
   private final String agentName;
   private final PluginSettings settings;
   private final RunDirectory runDirectory;
-  private final Map<String, NodeFaultType> typesByKind = new TreeMap<>();
+  private final Map<String, GuardedFaultType> typesByKind = new TreeMap<>();
 
   /** A kind that neither the plugin nor a jar defines is one of the user's commands. */
   public CustomFaultHost(AgentConfiguration configuration, PluginSettings settings) {
@@ -57,6 +57,11 @@ public final class CustomFaultHost implements FaultTargets {
 
   public Optional<FaultType> findType(String kind) {
     return Optional.ofNullable(typesByKind.get(kind));
+  }
+
+  /** See {@link GuardedFaultType#shortenSteps}. */
+  public void shortenSteps() {
+    typesByKind.values().forEach(GuardedFaultType::shortenSteps);
   }
 
   /** Returns why one of the kinds cannot be applied to {@code node}. */

@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
 /**
@@ -30,22 +31,32 @@ final class GuardedFaultType implements NodeFaultType {
   static final String STATE_DIRECTORY_VARIABLE = "ISOPROOF_STATE_DIRECTORY";
   private static final Duration INTERRUPT_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
   private record Call<T>(String name, Thread thread, FutureTask<T> task) {}
 
   private final NodeFaultType type;
   private final Duration timeout;
   private final UnaryOperator<String> redactor;
 
-  /** The applications and undos that have timed out, by state directory. */
-  private final Map<Path, Call<String>> abandonedSteps = new ConcurrentHashMap<>();
+  /** The applications and undos that are running or have timed out, by state directory. */
+  private final Map<Path, Call<String>> unfinishedSteps = new ConcurrentHashMap<>();
 
   /** The latest check of each applied fault's effect, by state directory. */
   private final Map<Path, Call<Optional<String>>> checks = new ConcurrentHashMap<>();
+
+  private volatile boolean shortened;
 
   GuardedFaultType(NodeFaultType type, Duration timeout, UnaryOperator<String> redactor) {
     this.type = type;
     this.timeout = timeout;
     this.redactor = redactor;
+  }
+
+  /** Limits each running and later step to a few seconds, for a run that is ending. */
+  void shortenSteps() {
+    shortened = true;
   }
 
   @Override
@@ -114,13 +125,13 @@ final class GuardedFaultType implements NodeFaultType {
       check.thread().interrupt();
     }
     killProcesses(context);
-    Call<?> abandoned = abandonedSteps.get(directory);
-    if (abandoned != null && !abandoned.thread().join(INTERRUPT_TIMEOUT)) {
+    Call<?> unfinished = unfinishedSteps.get(directory);
+    if (unfinished != null && !unfinished.thread().join(INTERRUPT_TIMEOUT)) {
       throw new IOException(
           "the %s of %s has timed out, and ignores the interrupt"
-              .formatted(abandoned.name(), getName()));
+              .formatted(unfinished.name(), getName()));
     }
-    abandonedSteps.remove(directory);
+    unfinishedSteps.remove(directory);
     try {
       String evidence = runStep("undo", context, timeout, () -> type.undoFault(context));
       killProcesses(context);
@@ -154,15 +165,21 @@ final class GuardedFaultType implements NodeFaultType {
       String name, FaultContext context, Duration stepTimeout, Callable<String> step)
       throws IOException, InterruptedException {
     Call<String> call = startCall(name, step);
-    abandonedSteps.put(context.getStateDirectory(), call);
-    if (!call.thread().join(stepTimeout)) {
-      call.thread().interrupt();
-      killProcesses(context);
-      throw new IOException(
-          "the %s of %s did not finish within %s s"
-              .formatted(name, getName(), stepTimeout.toMillis() / 1000.0));
+    unfinishedSteps.put(context.getStateDirectory(), call);
+    long startNanos = System.nanoTime();
+    while (!call.thread().join(POLL_INTERVAL)) {
+      long limitMillis =
+          Math.min(stepTimeout.toMillis(), shortened ? SHORT_TIMEOUT.toMillis() : Long.MAX_VALUE);
+      if (System.nanoTime() - startNanos >= TimeUnit.MILLISECONDS.toNanos(limitMillis)) {
+        call.thread().interrupt();
+        killProcesses(context);
+        throw new IOException(
+            "the %s of %s did not finish within %s s"
+                .formatted(name, getName(), limitMillis / 1000.0));
+      }
     }
-    abandonedSteps.remove(context.getStateDirectory());
+
+    unfinishedSteps.remove(context.getStateDirectory());
     if (call.task().state() == Future.State.SUCCESS) {
       return redactor.apply(Objects.toString(call.task().resultNow(), ""));
     }

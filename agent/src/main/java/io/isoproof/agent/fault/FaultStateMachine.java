@@ -1,12 +1,12 @@
 package io.isoproof.agent.fault;
 
+import io.isoproof.agent.fault.FaultStatus.Interruption;
 import io.isoproof.agent.fault.FaultStatus.State;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -63,7 +63,7 @@ public final class FaultStateMachine {
   private final Map<Long, OpenFault> openFaults = new LinkedHashMap<>();
   private final Map<Long, FaultStatus> resolvedFaults = new HashMap<>();
   private final Map<Long, Injection> injectionsByFaultId = new ConcurrentHashMap<>();
-  private final Map<Long, String> interruptionsByFaultId = new ConcurrentHashMap<>();
+  private final Map<Long, Interruption> interruptionsByFaultId = new ConcurrentHashMap<>();
   private final List<OpenFault> recoveredFaults = new ArrayList<>();
   private long currentEpoch;
   private long durableEpoch;
@@ -312,9 +312,9 @@ public final class FaultStateMachine {
     if (cause.isEmpty() || open.undoStarted) {
       return false;
     }
-    double elapsedSeconds = (clockMillis.getAsLong() - injection.clockMillis()) / 1000.0;
     interruptionsByFaultId.putIfAbsent(
-        open.faultId, String.format(Locale.ROOT, "%s, after %.1f s", cause.get(), elapsedSeconds));
+        open.faultId,
+        new Interruption(cause.get(), clockMillis.getAsLong() - injection.clockMillis()));
     return true;
   }
 
@@ -328,9 +328,16 @@ public final class FaultStateMachine {
   }
 
   private FaultStatus markIfInterrupted(FaultStatus status) {
-    String interruption = interruptionsByFaultId.get(status.faultId());
+    Interruption interruption = interruptionsByFaultId.get(status.faultId());
     return status.state() == State.APPLIED && interruption != null
-        ? new FaultStatus(status.faultId(), State.INTERRUPTED, interruption)
+        ? new FaultStatus(
+            status.faultId(),
+            State.INTERRUPTED,
+            interruption.formatDescription(),
+            null,
+            0,
+            null,
+            interruption)
         : status;
   }
 

@@ -1,5 +1,6 @@
 package io.isoproof.agent.fault;
 
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     effect or its heal, or 0 if that is unknown
  * @param missedTargets for a fault that was applied, the targets that it did not affect, with the
  *     reasons
- * @param interruption for a fault that was applied, what ended its effect before the heal, and when
+ * @param interruption for a fault that was applied, what ended its effect before the heal
  */
 public record FaultStatus(
     long faultId,
@@ -21,7 +22,21 @@ public record FaultStatus(
     @Nullable String undoCommand,
     long confirmationMillis,
     @Nullable String missedTargets,
-    @Nullable String interruption) {
+    @Nullable Interruption interruption) {
+  /**
+   * What ended a fault's effect before its heal.
+   *
+   * @param cause continues "the fault ended when"
+   * @param effectMillis the time from the injection until the agent noticed it, if that is known
+   */
+  public record Interruption(String cause, @Nullable Long effectMillis) {
+    public String formatDescription() {
+      return effectMillis == null
+          ? cause
+          : String.format(Locale.ROOT, "%s, after %.1f s", cause, effectMillis / 1000.0);
+    }
+  }
+
   /** {@link #NO_EFFECT} and {@link #HEALED} are final. */
   public enum State {
     /** The effect is confirmed. */

@@ -55,6 +55,7 @@ final class ActiveRun {
   private final AgentHost host;
   private final RunHost runHost;
   private final EndedRuns endedRuns;
+  private final boolean isCleanup;
   private final ReportSender reportSender;
   private final ProcessSupervisor supervisor;
   private final ProcessFaults processFaults;
@@ -81,6 +82,7 @@ final class ActiveRun {
     this.host = host;
     this.runHost = runHost;
     this.endedRuns = endedRuns;
+    isCleanup = !resume;
     reportSender = new ReportSender(host, this::getStatus);
     supervisor =
         new ProcessSupervisor(host, runHost, reportSender::queueLine, reportSender::requestReport);
@@ -424,12 +426,20 @@ final class ActiveRun {
       while (!lifetimeLock.writeLock().tryLock(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
         if (stopsNodes(decision)) {
           supervisor.abortStarts();
+          shortenFaultSteps();
         }
         timeout = ABORT_INTERVAL; // A queued heal starts the node again.
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       lifetimeLock.writeLock().lock();
+    }
+  }
+
+  /** A hanging step must not outlast the coordinator's wait. A cleanup has the time for it. */
+  private void shortenFaultSteps() {
+    if (!isCleanup) {
+      runHost.shortenFaultSteps();
     }
   }
 
@@ -440,6 +450,10 @@ final class ActiveRun {
   private List<FaultStatus> healAndStop(boolean stopNodes, boolean deleteNodeData) {
     if (stopNodes) {
       processFaults.disableRestarts();
+    }
+    if (faults.getActiveFaults().stream()
+        .anyMatch(fault -> fault.state() == FaultStatus.State.STUCK)) {
+      shortenFaultSteps();
     }
     List<FaultStatus> statuses = faults.healAllFaults("the run ended");
     supervisor.stopProcesses(Set.of(Role.WORKER), STOP_TIMEOUT);

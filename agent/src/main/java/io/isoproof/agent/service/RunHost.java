@@ -38,6 +38,9 @@ public interface RunHost {
     throw new UnsupportedOperationException("this host has only the built-in kinds of fault");
   }
 
+  /** Gives each running and later step of a custom fault only a few seconds. */
+  default void shortenFaultSteps() {}
+
   /** Returns why a kind of fault in the schedule cannot be applied to {@code node}. */
   default Optional<String> findFaultProblem(String node) {
     return Optional.empty();

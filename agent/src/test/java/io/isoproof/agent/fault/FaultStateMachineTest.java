@@ -71,7 +71,8 @@ class FaultStateMachineTest {
     assertThat(machine.detectLostEffects()).isFalse();
     assertThat(machine.getActiveFaults())
         .containsExactly(new FaultStatus(7, State.INTERRUPTED, "it was resumed, after 0.6 s"));
-    assertThat(machine.healFault(1, 7).interruption()).isEqualTo("it was resumed, after 0.6 s");
+    assertThat(machine.healFault(1, 7).interruption().formatDescription())
+        .isEqualTo("it was resumed, after 0.6 s");
   }
 
   @Test
@@ -79,7 +80,7 @@ class FaultStateMachineTest {
     applyFault(1, 7);
     fake.activeFaultIds.clear();
 
-    assertThat(machine.healFault(1, 7).interruption()).startsWith("it was resumed");
+    assertThat(machine.healFault(1, 7).interruption().cause()).startsWith("it was resumed");
   }
 
   @Test

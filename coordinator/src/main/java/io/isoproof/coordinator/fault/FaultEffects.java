@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.fault;
 
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.FaultStatus.Interruption;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.schedule.FaultSpecification;
 import java.time.Duration;
@@ -66,7 +67,7 @@ public interface FaultEffects {
   boolean isMachineLost(String agent);
 
   /** Returns what has ended a fault that {@code agent} confirmed at {@code sinceMillis}. */
-  Optional<String> findEarlyEnd(String agent, int faultId, long sinceMillis);
+  Optional<Interruption> findEarlyEnd(String agent, int faultId, long sinceMillis);
 
   /** Returns how long the plugin lets the targets of {@code fault} take to stop. */
   Duration getStopTimeout(FaultSpecification fault);
@@ -91,7 +92,7 @@ public interface FaultEffects {
       @Nullable String undoCommand,
       long confirmationMillis,
       @Nullable String missedTargets,
-      @Nullable String interruption) {
+      @Nullable Interruption interruption) {
     public Reply(
         FaultStatus.@Nullable State state,
         String detail,

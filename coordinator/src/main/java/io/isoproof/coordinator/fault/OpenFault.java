@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.fault;
 
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.FaultStatus.Interruption;
 import io.isoproof.coordinator.fault.FaultEffects.Reply;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
@@ -10,7 +11,6 @@ import io.isoproof.run.schedule.TargetRole;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -182,7 +182,7 @@ final class OpenFault {
     if (record.specification().role() == TargetRole.AGENT) {
       return; // The restart is its effect.
     }
-    Map<String, String> causesByAgent = new TreeMap<>();
+    Map<String, Interruption> causesByAgent = new TreeMap<>();
     effectMillisByAgent.forEach(
         (agent, effectMillis) ->
             effects
@@ -197,20 +197,21 @@ final class OpenFault {
         && effects.getClockMillis() < healStartMillis
         && record.specification().affectsNodeLinks()
         && record.specification().cutsWorkers()) {
-      Map<String, String> causesByAgent = new TreeMap<>();
+      Map<String, Interruption> causesByAgent = new TreeMap<>();
       agentByWorker
           .get()
           .forEach(
               (worker, agent) -> {
                 if (!record.agents().contains(agent)) {
-                  causesByAgent.put(agent, "it ran " + worker + " without the rules");
+                  causesByAgent.put(
+                      agent, new Interruption("it ran " + worker + " without the rules", null));
                 }
               });
       recordEarlyEnds(causesByAgent);
     }
   }
 
-  private void recordEarlyEnds(Map<String, String> causesByAgent) {
+  private void recordEarlyEnds(Map<String, Interruption> causesByAgent) {
     if (causesByAgent.isEmpty()) {
       return;
     }
@@ -224,9 +225,20 @@ final class OpenFault {
     }
   }
 
-  private void addEarlyEnd(String agent, String cause) {
+  private void addEarlyEnd(String agent, Interruption interruption) {
+    Long effectMillis = interruption.effectMillis();
+    if (effectMillis == null) {
+      long startMillis =
+          effectMillisByAgent.values().stream()
+              .min(Long::compare)
+              .orElseGet(effects::getClockMillis);
+      effectMillis =
+          effects.getClockMillis() - effectMillisByAgent.getOrDefault(agent, startMillis);
+    }
     effectMillisByAgent.remove(agent);
-    addProblem(agent, "ended it early, when " + cause);
+    record =
+        record.withEarlyEnd(new FaultRecord.EarlyEnd(agent, interruption.cause(), effectMillis));
+    addProblem(agent, "ended it early, when " + interruption.formatDescription());
   }
 
   private void addProblem(String agent, String problem) {
@@ -363,8 +375,8 @@ final class OpenFault {
 
   /** No report has shown it if it happened just before the heal, or while no coordinator ran. */
   private void recordUnreportedInterruption(String agent, Reply healReply) {
-    String cause = healReply.interruption();
-    if (cause != null && !Objects.toString(formatApplyProblems(), "").contains(cause)) {
+    Interruption cause = healReply.interruption();
+    if (cause != null && record.earlyEnds().stream().noneMatch(end -> end.agent().equals(agent))) {
       addEarlyEnd(agent, cause);
       if (record.state() == FaultState.APPLIED && !mayHaveUnloggedEffect) {
         record = record.withDetail(formatApplyProblems());

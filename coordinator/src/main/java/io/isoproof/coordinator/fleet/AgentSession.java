@@ -1,6 +1,7 @@
 package io.isoproof.coordinator.fleet;
 
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.FaultStatus.Interruption;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -223,11 +225,14 @@ public final class AgentSession {
   }
 
   /** Returns what has removed the fault's effect, according to the last report. */
-  public Optional<String> findInterruption(long faultId) {
+  public Optional<Interruption> findInterruption(long faultId) {
     return reportedFaults.stream()
         .filter(
             fault -> fault.faultId() == faultId && fault.state() == FaultStatus.State.INTERRUPTED)
-        .map(FaultStatus::detail)
+        .map(
+            fault ->
+                Objects.requireNonNullElse(
+                    fault.interruption(), new Interruption(fault.detail(), null)))
         .findFirst();
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.fault.FaultStatus.Interruption;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.api.FaultEffect;
@@ -198,15 +199,15 @@ final class FleetFaultEffects implements FaultEffects {
   }
 
   @Override
-  public Optional<String> findEarlyEnd(String agent, int faultId, long sinceMillis) {
+  public Optional<Interruption> findEarlyEnd(String agent, int faultId, long sinceMillis) {
     return context
         .fleet()
         .findReadyAgent(agent)
         .flatMap(
             session ->
                 session.hasReopenedWithoutFault(faultId, sinceMillis)
-                    ? Optional.of("it restarted")
-                    : session.findInterruption(faultId));
+                    ? Optional.of(new Interruption("it restarted", null))
+                    : session.findInterruption(faultId).map(this::redactSecrets));
   }
 
   @Override
@@ -301,6 +302,13 @@ final class FleetFaultEffects implements FaultEffects {
 
   private @Nullable String redactSecrets(@Nullable String text) {
     return text == null ? null : context.database().redactSecrets(text);
+  }
+
+  private @Nullable Interruption redactSecrets(@Nullable Interruption interruption) {
+    return interruption == null
+        ? null
+        : new Interruption(
+            context.database().redactSecrets(interruption.cause()), interruption.effectMillis());
   }
 
   /** A fault whose only request to apply it was refused as not logged needs no heal. */

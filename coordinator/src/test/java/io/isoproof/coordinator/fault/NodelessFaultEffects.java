@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.fault;
 
+import io.isoproof.agent.fault.FaultStatus.Interruption;
 import io.isoproof.run.schedule.FaultSpecification;
 import java.time.Duration;
 import java.util.Map;
@@ -59,7 +60,7 @@ interface NodelessFaultEffects extends FaultEffects {
   }
 
   @Override
-  default Optional<String> findEarlyEnd(String agent, int faultId, long sinceMillis) {
+  default Optional<Interruption> findEarlyEnd(String agent, int faultId, long sinceMillis) {
     return Optional.empty();
   }
 

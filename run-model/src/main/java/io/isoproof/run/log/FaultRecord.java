@@ -1,10 +1,12 @@
 package io.isoproof.run.log;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param undoCommand for a stuck fault, the command that undoes it; null if it is undone, but a
  *     node is not ready again
  * @param stuckParts for a stuck fault, where it is stuck. Everywhere else it is healed.
+ * @param earlyEnds where the effect ended before the heal
  */
 public record FaultRecord(
     int id,
@@ -35,10 +38,12 @@ public record FaultRecord(
     boolean effective,
     @Nullable String detail,
     @Nullable String undoCommand,
-    List<StuckPart> stuckParts)
+    List<StuckPart> stuckParts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EarlyEnd> earlyEnds)
     implements ControlRecord {
   /** A stuck fault that does not say where, as in earlier releases, is stuck everywhere. */
   public FaultRecord {
+    earlyEnds = Objects.requireNonNullElse(earlyEnds, List.of());
     stuckParts = Objects.requireNonNullElse(stuckParts, List.of());
     if (state == FaultState.STUCK && stuckParts.isEmpty()) {
       List<String> nodes =
@@ -58,6 +63,13 @@ public record FaultRecord(
    * @param undone whether the fault is undone there, so that only {@code nodes} are not ready
    */
   public record StuckPart(String agent, List<String> nodes, boolean lost, boolean undone) {}
+
+  /**
+   * A machine on which the effect, or a part of it, ended before the heal.
+   *
+   * @param effectMillis how long it had lasted there when the agent or the coordinator noticed that
+   */
+  public record EarlyEnd(String agent, String cause, long effectMillis) {}
 
   /**
    * The steps before a fault's confirmation. Each lateness is the time from the scheduled start.
@@ -84,6 +96,7 @@ public record FaultRecord(
         false,
         null,
         null,
+        List.of(),
         List.of());
   }
 
@@ -106,7 +119,8 @@ public record FaultRecord(
         hadEffect,
         newDetail,
         null,
-        List.of());
+        List.of(),
+        earlyEnds);
   }
 
   public FaultRecord withDetail(@Nullable String newDetail) {
@@ -123,7 +137,26 @@ public record FaultRecord(
         effective,
         newDetail,
         undoCommand,
-        stuckParts);
+        stuckParts,
+        earlyEnds);
+  }
+
+  public FaultRecord withEarlyEnd(EarlyEnd end) {
+    return new FaultRecord(
+        id,
+        specification,
+        agents,
+        state,
+        intendedAtMillis,
+        appliedAtMillis,
+        healedAtMillis,
+        latenessMillis,
+        timing,
+        effective,
+        detail,
+        undoCommand,
+        stuckParts,
+        Stream.concat(earlyEnds.stream(), Stream.of(end)).toList());
   }
 
   public FaultRecord withTiming(Timing newTiming) {
@@ -140,7 +173,8 @@ public record FaultRecord(
         effective,
         detail,
         undoCommand,
-        stuckParts);
+        stuckParts,
+        earlyEnds);
   }
 
   public FaultRecord toHealed(long timeMillis) {
@@ -157,7 +191,8 @@ public record FaultRecord(
         effective,
         state == FaultState.STUCK ? null : detail,
         null,
-        List.of());
+        List.of(),
+        earlyEnds);
   }
 
   /** Returns this fault as stuck on all its agents and targets. */
@@ -179,7 +214,8 @@ public record FaultRecord(
         effective,
         reason,
         command,
-        parts);
+        parts,
+        earlyEnds);
   }
 
   /** Returns the time of the request. The fault takes effect between that and its confirmation. */

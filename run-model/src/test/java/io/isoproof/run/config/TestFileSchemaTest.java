@@ -43,6 +43,7 @@ class TestFileSchemaTest {
             Map.entry("/$defs/fault", FaultsParser.listFaultKeys(FaultTypes.BUILT_IN)),
             Map.entry(
                 "/$defs/scheduledFault", FaultsParser.listScheduledFaultKeys(FaultTypes.BUILT_IN)),
+            Map.entry("/$defs/commandFault", FaultCatalog.COMMAND_FAULT_KEYS),
             Map.entry("/$defs/secret", DatabaseParser.SECRET_KEYS),
             Map.entry("/properties/health", HealthSection.KEYS))
         .forEach(

@@ -593,7 +593,8 @@ class CheckOutcomeTest {
         true,
         "timeout",
         null,
-        List.of(parts));
+        List.of(parts),
+        List.of());
   }
 
   @Test

@@ -147,7 +147,7 @@ class NetworkFaultTest {
 
       String problem = "n2 began to listen on port " + agent.queryNode("n2", "listen");
 
-      assertThat(agent.healFault(1).interruption()).startsWith(problem);
+      assertThat(agent.healFault(1).interruption().cause()).startsWith(problem);
       assertThat(agent.expectNoEffect(2, partition)).startsWith(problem);
     }
   }
