@@ -143,7 +143,7 @@ class CustomFaultTest {
       Files.createFile(directory.resolve("repaired"));
       IsoproofProcess.Result heal = run.runCommand("heal");
       assertThat(heal.exitCode()).as("%s", heal).isZero();
-      assertThat(heal.standardOutput()).contains("sticks-heal-command exited with code 0");
+      assertThat(heal.standardError()).contains("sticks-heal-command exited with code 0");
       assertThat(run.findProcesses("")).isEmpty();
     }
   }

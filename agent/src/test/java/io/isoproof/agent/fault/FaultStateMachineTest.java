@@ -2,6 +2,7 @@ package io.isoproof.agent.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.isoproof.agent.fault.FaultStatus.State;
 import io.isoproof.agent.kind.FaultTypes;
@@ -70,7 +71,12 @@ class FaultStateMachineTest {
 
     assertThat(machine.detectLostEffects()).isFalse();
     assertThat(machine.getActiveFaults())
-        .containsExactly(new FaultStatus(7, State.INTERRUPTED, "it was resumed, after 0.6 s"));
+        .map(FaultStatus::state, FaultStatus::detail, FaultStatus::interruption)
+        .containsExactly(
+            tuple(
+                State.INTERRUPTED,
+                "it was resumed, after 0.6 s",
+                new FaultStatus.Interruption("it was resumed", 600L)));
     assertThat(machine.healFault(1, 7).interruption().formatDescription())
         .isEqualTo("it was resumed, after 0.6 s");
   }

@@ -220,8 +220,11 @@ class PartialFaultScenarioTest {
     scheduleAt(13_000, () -> run.getHost(fleet.getMachine("node-3")).discardRules());
     List<String> affectedMachines = sampleAffectedMachines(15_500);
 
-    assertThat(awaitFirstFault(RunOutcome.Kind.VALID).detail())
+    FaultRecord fault = awaitFirstFault(RunOutcome.Kind.VALID);
+    assertThat(fault.detail())
         .startsWith("node-3: ended it early, when another program removed its rules, after ");
+    assertThat(fault.earlyEnds()).map(FaultRecord.EarlyEnd::agent).containsExactly("node-3");
+    assertThat(fault.earlyEnds().getFirst().effectMillis()).isBetween(2_500L, 4_000L);
     assertThat(affectedMachines).isEmpty();
   }
 

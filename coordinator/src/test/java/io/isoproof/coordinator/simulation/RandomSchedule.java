@@ -26,7 +26,10 @@ final class RandomSchedule implements AutoCloseable {
     ALL,
 
     /** Also a reader beside each node. */
-    WITH_READERS
+    WITH_READERS,
+
+    /** Also faults that impair a node. */
+    WITH_IMPAIRMENTS
   }
 
   static final String SKIP_LIMIT_LABEL = "a skip after the time limit";
@@ -39,18 +42,20 @@ final class RandomSchedule implements AutoCloseable {
   private final long seed;
   private final boolean hasAllDimensions;
   private final boolean usesReaders;
+  private final boolean impairsNodes;
   private final int clusterCount;
   private final ScheduleVariation variation;
   private final SimulatedFleet fleet;
 
   RandomSchedule(long seed) {
-    this(seed, Dimensions.WITH_READERS);
+    this(seed, Dimensions.WITH_IMPAIRMENTS);
   }
 
   RandomSchedule(long seed, Dimensions dimensions) {
     this.seed = seed;
     hasAllDimensions = dimensions.compareTo(Dimensions.ALL) >= 0;
-    usesReaders = dimensions == Dimensions.WITH_READERS && seed % 4 == 1;
+    usesReaders = dimensions.compareTo(Dimensions.WITH_READERS) >= 0 && seed % 4 == 1;
+    impairsNodes = dimensions.compareTo(Dimensions.WITH_IMPAIRMENTS) >= 0 && seed % 5 == 2;
     simulator = new Simulator(seed);
     variation =
         dimensions != Dimensions.BASIC
@@ -95,7 +100,7 @@ final class RandomSchedule implements AutoCloseable {
     }
     SimulatedRun run =
         new RandomTest(simulator, fleet, clusterCount, variation)
-            .startRun(seed, /* rotatesShapes= */ hasAllDimensions && seed % 3 == 0);
+            .startRun(seed, /* rotatesShapes= */ hasAllDimensions && seed % 3 == 0, impairsNodes);
     run.usesReaders = usesReaders;
     FailureInjector injector = new FailureInjector(run);
     failureScheduler.accept(run, injector);

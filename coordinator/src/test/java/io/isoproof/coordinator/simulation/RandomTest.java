@@ -38,7 +38,7 @@ record RandomTest(
           SimulatedRun.SHAPE,
           new FixedShape("buckets", 1, 2, 0.7, 4, KeyDistribution.UNIFORM, 0, 4, 4, 2, 1));
 
-  SimulatedRun startRun(long seed, boolean rotatesShapes) {
+  SimulatedRun startRun(long seed, boolean rotatesShapes, boolean impairsNodes) {
     int durationSeconds = simulator.drawInteger(16, 24) + (variation.isLong() ? 180 : 0);
     List<DatabaseDefect> defects = drawDefects();
     TestConfiguration configuration =
@@ -46,7 +46,7 @@ record RandomTest(
             seed,
             durationSeconds,
             clusterCount * simulator.drawInteger(1, clusterCount == 1 ? 3 : 2),
-            drawFaults(defects, 1_000 * durationSeconds),
+            drawFaults(defects, 1_000 * durationSeconds, impairsNodes),
             clusterCount,
             drawOptions(seed),
             variation.nodeCount());
@@ -169,7 +169,8 @@ record RandomTest(
     return simulator.drawInteger(200, simulator.drawBoolean(0.8) ? usualMaxMillis : rareMaxMillis);
   }
 
-  private ScheduleOptions drawFaults(List<DatabaseDefect> defects, int durationMillis) {
+  private ScheduleOptions drawFaults(
+      List<DatabaseDefect> defects, int durationMillis, boolean impairsNodes) {
     List<ScheduledFault> fixedFaults = new ArrayList<>();
     if (defects.stream().anyMatch(defect -> defect.expectedKind == RunOutcome.Kind.STUCK_FAULT)) {
       fixedFaults.add(
@@ -203,6 +204,11 @@ record RandomTest(
       // With fewer kinds, the run can pass although one fault has no effect.
       randomFaults.remove(simulator.drawInteger(0, 3));
       randomFaults.remove(simulator.drawInteger(0, 2));
+    }
+    if (impairsNodes) {
+      randomFaults.set(
+          0,
+          new FaultSpecification(FaultTypes.CLOCK_OFFSET, TargetRole.DATABASE, TargetSelector.ANY));
     }
     randomFaults.removeIf(fault -> fault.impairsLinks() && !hasReplica());
     return new ScheduleOptions(

@@ -511,7 +511,7 @@ class RunSimulationTest {
   }
 
   private static ScheduleResult runSchedule(long seed, Consumer<RandomSchedule> runner) {
-    return runSchedule(seed, Dimensions.WITH_READERS, runner);
+    return runSchedule(seed, Dimensions.WITH_IMPAIRMENTS, runner);
   }
 
   private static ScheduleResult runSchedule(

@@ -13,10 +13,12 @@ import io.isoproof.workload.WorkerRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** The stored record and the latest incarnation of one named process on one machine. */
@@ -35,6 +37,8 @@ final class SimulatedProcessControl implements ProcessControl {
   /** The faults whose signal is in effect, whatever the stored record says by now. */
   private List<Long> signallingFaultIds = List.of();
 
+  private final Set<Long> offsetFaultIds = new TreeSet<>();
+
   SimulatedProcessControl(SimulatedMachine machine, SimulatedRun run) {
     this.machine = machine;
     this.run = run;
@@ -51,7 +55,11 @@ final class SimulatedProcessControl implements ProcessControl {
 
   List<Long> listEffectiveFaultIds() {
     boolean down = storedRecord != null && storedRecord.state() == ProcessStatus.State.DOWN;
-    return (isAlive() ? process.suspended : down) ? signallingFaultIds : List.of();
+    List<Long> faultIds = new ArrayList<>(offsetFaultIds);
+    if (isAlive() ? process.suspended : down) {
+      faultIds.addAll(signallingFaultIds);
+    }
+    return faultIds;
   }
 
   @Override
@@ -183,11 +191,20 @@ final class SimulatedProcessControl implements ProcessControl {
 
   @Override
   public String applyClockOffset(long faultId, long offsetMillis) throws IOException {
-    throw new IOException("the simulated machine has no clock library");
+    if (!isAlive()) {
+      throw new IOException("no process listens on its port");
+    }
+    run.observer.observeEffect(faultId, machine);
+    offsetFaultIds.add(faultId);
+    return "the clock is shifted";
   }
 
   @Override
-  public String removeClockOffset(long faultId) {
+  public String removeClockOffset(long faultId) throws IOException {
+    if (machine.undoFails && offsetFaultIds.contains(faultId)) {
+      throw new IOException("the offset file is read-only");
+    }
+    offsetFaultIds.remove(faultId);
     return "no offset";
   }
 

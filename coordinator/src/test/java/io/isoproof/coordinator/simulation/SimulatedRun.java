@@ -2,6 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.api.FaultType;
 import io.isoproof.api.ReadPattern;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.proof.ConsistencyModel;
@@ -124,6 +125,8 @@ final class SimulatedRun {
 
   /** Whether every agent finds that its firewall rules cut nothing. */
   boolean failsPartitions;
+
+  final List<FaultType> customFaultTypes = new ArrayList<>();
 
   /** The machine of each checker that was started, in order. */
   final List<SimulatedMachine> checkerMachines = new ArrayList<>();

@@ -127,7 +127,12 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
 
   @Override
   public Optional<FaultType> findFaultType(String kind) {
-    return FaultTypes.findBuiltInType(kind);
+    return FaultTypes.findBuiltInType(kind)
+        .or(
+            () ->
+                run.customFaultTypes.stream()
+                    .filter(type -> type.getName().equals(kind))
+                    .findFirst());
   }
 
   @Override

@@ -43,7 +43,7 @@ public final class Frames {
   public static final byte READ_APPLIED_INDEX = 4;
 
   /** Request type without a body. The reply follows the end of the node's leadership. */
-  public static final byte STEP_DOWN = 16;
+  public static final byte STEP_DOWN = 5;
 
   public static final byte OK = 0;
 
