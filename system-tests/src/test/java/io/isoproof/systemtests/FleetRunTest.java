@@ -126,6 +126,7 @@ class FleetRunTest {
             "--directory",
             runDirectory,
             "--rate=0",
+            "--set=timeouts.settle=30s", // A reader that starts later is not used.
             "--set=workload.appends-per-key=2");
     command.environment().put("ISOPROOF_JAVA_OPTIONS", "-Disoproof.minReadCountForReaders=0");
     try (TestRun run = new TestRun(runDirectory, command)) {

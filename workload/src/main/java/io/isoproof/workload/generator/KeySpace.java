@@ -134,14 +134,20 @@ public final class KeySpace {
 
   /** Returns the keys that are live at any total from {@code firstTotal} to {@code lastTotal}. */
   LongStream streamLiveKeys(long firstTotal, long lastTotal) {
-    return IntStream.range(0, getSlotCount())
-        .boxed()
-        .flatMapToLong(
-            slot ->
-                LongStream.rangeClosed(
-                        getGeneration(slot, firstTotal), getGeneration(slot, lastTotal))
-                    .map(generation -> getKey(slot, generation)))
-        .flatMap(key -> LongStream.range(key, key + bucketSize));
+    // Nested streams would occupy the JIT compiler for a second at the start of the sweep.
+    LongList keys = new LongArrayList();
+    for (int slot = 0; slot < getSlotCount(); slot++) {
+      long lastGeneration = getGeneration(slot, lastTotal);
+      for (long generation = getGeneration(slot, firstTotal);
+          generation <= lastGeneration;
+          generation++) {
+        long bucketKey = getKey(slot, generation);
+        for (int offset = 0; offset < bucketSize; offset++) {
+          keys.add(bucketKey + offset);
+        }
+      }
+    }
+    return keys.longStream();
   }
 
   /** Returns the group of the worker with {@code workerIndex} within its cluster. */

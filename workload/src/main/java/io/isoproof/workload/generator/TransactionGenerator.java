@@ -43,7 +43,11 @@ public final class TransactionGenerator {
 
   /** Returns a read of each of {@code keys}. */
   public static List<MicroOperation> createReads(LongList keys) {
-    return keys.longStream().<MicroOperation>mapToObj(MicroOperation.Read::new).toList();
+    MicroOperation[] reads = new MicroOperation[keys.size()];
+    for (int index = 0; index < reads.length; index++) {
+      reads[index] = new MicroOperation.Read(keys.getLong(index));
+    }
+    return List.of(reads);
   }
 
   /**
