@@ -45,6 +45,38 @@ class DatabaseExampleTest {
     verifyRace("mariadb", 15, 5_000, "lost-update", "G-single-item");
   }
 
+  @ParameterizedTest
+  @CsvSource({"share, G-single-item", "none,"})
+  void mariaDbLeavesItsSnapshotOnlyWithSharedLocks(String readLocks, String anomaly)
+      throws Exception {
+    InstalledDatabases.assumeInstalled("mariadb-10.11");
+    verifyIndexShape(
+        "mariadb-read-locks", anomaly, "--set=database.options.read-locks=" + readLocks);
+  }
+
+  @Test
+  void postgreSqlHasPredicateCyclesAtRepeatableRead() throws Exception {
+    InstalledDatabases.assumeInstalled("postgresql-18");
+    verifyIndexShape(
+        "postgresql",
+        "G2",
+        "--set=database.nodes=1",
+        "--set=database.options.isolation=repeatable-read",
+        "--set=faults=none");
+  }
+
+  private void verifyIndexShape(String example, String anomaly, String... options)
+      throws Exception {
+    String[] arguments =
+        Stream.concat(Stream.of("--duration=5m", "--set=workload.shapes=index"), Stream.of(options))
+            .toArray(String[]::new);
+    try (TestRun run = startExample(example, arguments)) {
+      run.awaitTransactions(5_000);
+      run.stopAfterCoverage();
+      verifyResults(run, Stream.ofNullable(anomaly).toList());
+    }
+  }
+
   @ExtendedTest
   @ParameterizedTest
   @CsvSource({

@@ -62,6 +62,34 @@ class ReferenceBugTest {
     }
   }
 
+  /** Half of the workers of {@code long} pause for seconds, so that shape needs more of them. */
+  @ParameterizedTest
+  @CsvSource({
+    "phantom, G-single, index, 32, 10000",
+    "stale-index, G-single-item, index, 32, 10000",
+    "expired-snapshot, G-single-item, long, 128, 6000"
+  })
+  void provesTheAnomalyOfABugThatNeedsItsShape(
+      String bug, String expectedAnomaly, String shape, int workerCount, int transactionCount)
+      throws Exception {
+    String testFile =
+        Boolean.getBoolean("defaultRuns")
+            ? DEFAULT_TEST
+            : """
+            duration: 5m
+            database: {plugin: reference, nodes: 1}
+            workload: {shapes: [%s], workers: %d, rate: 2000}
+            faults: none
+            """
+                .formatted(shape, workerCount);
+    try (TestRun run = new TestRun(directory.resolve("run"), testFile, "--bug=" + bug)) {
+      if (!Boolean.getBoolean("defaultRuns")) {
+        run.stopAfterTransactions(transactionCount);
+      }
+      assertAnomalyProven(run, expectedAnomaly);
+    }
+  }
+
   /** A worker's transactions are further apart than the staleness, so the cycles need real time. */
   @Test
   void provesAStaleRead() throws Exception {
