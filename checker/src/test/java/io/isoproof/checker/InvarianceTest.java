@@ -116,6 +116,24 @@ class InvarianceTest {
     }
   }
 
+  /** An interim result caches the examples of all types. */
+  @Test
+  void interimResultsLeaveTheFinalResultUnchanged() throws InterruptedException {
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      HistorySource history = splitIntoBlocks(FaultyDatabase.generateHistory(seed, 60), seed);
+      HistorySource growing = new GrowingHistory(history);
+      try (LiveCheck check = new LiveCheck(growing, ALL_MODELS, createTuning(seed))) {
+        for (growing.refresh(); !growing.isComplete(); growing.refresh()) {
+          CheckResult _ = check.computeInterimResult();
+        }
+
+        assertThat(check.awaitResult())
+            .as("seed %d", seed)
+            .isEqualTo(checkWithTuning(history, ALL_MODELS, createTuning(seed)));
+      }
+    }
+  }
+
   @Test
   void verdictForOneModelEqualsItsVerdictAmongAllModels() {
     for (long seed = 0; seed < SEED_COUNT / 4; seed++) {

@@ -85,6 +85,10 @@ final class RunFollower {
   private volatile long readProgressNanos;
   private volatile @Nullable FinishCheck lastFinishRequest;
   private boolean hasLoweredCompilerPriority;
+
+  /** The database settles after the digests, which leaves time to find the examples in advance. */
+  private boolean isLastWarmUpDue;
+
   private int warmUpCount;
   private long nextWarmUpNanos = System.nanoTime();
 
@@ -269,14 +273,16 @@ final class RunFollower {
   }
 
   private boolean isWarmUpDue() {
-    return System.nanoTime() - nextWarmUpNanos >= 0
-        && history.getTransactionCount() > 0
-        && !check.hasWorkloadEnded();
+    return history.getTransactionCount() > 0
+        && (check.hasWorkloadEnded() ? isLastWarmUpDue : System.nanoTime() - nextWarmUpNanos >= 0);
   }
 
   /** Digests, proofs and reports take several times as long in code that has never run. */
   private void warmUpReporting() {
-    check.warmUpDigests();
+    isLastWarmUpDue = false;
+    if (!check.hasWorkloadEnded()) {
+      check.warmUpDigests();
+    }
     ReportWarmUp.formatAndDiscard(
         new CheckReport(
             directory.toString(),
@@ -295,6 +301,7 @@ final class RunFollower {
       }
       history.publishUnsettledBlocks();
       if (query instanceof CheckerMessage.ListDigests) {
+        isLastWarmUpDue = !check.hasWorkloadEnded();
         lowerCompilerPriority();
       }
       lastAnswer =

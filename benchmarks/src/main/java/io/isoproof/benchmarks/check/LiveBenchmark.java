@@ -3,6 +3,7 @@ package io.isoproof.benchmarks.check;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.isoproof.benchmarks.generator.GeneratorOptions;
 import io.isoproof.checker.CheckOptions;
+import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
 import io.isoproof.coordinator.supervisor.CheckerMessage.CheckFinished;
 import io.isoproof.coordinator.supervisor.CheckerMessage.DigestsListed;
@@ -17,6 +18,7 @@ import io.isoproof.report.CheckReport;
 import io.isoproof.report.ResultsJson;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.config.TestFileParser;
+import io.isoproof.run.incident.Incidents;
 import io.isoproof.run.log.RunLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -198,12 +200,11 @@ public final class LiveBenchmark implements Callable<Integer> {
     CheckOptions options =
         CheckOptions.forModels(configuration.consistencyModels()).withAllModels(true);
     try (RunHistory history = RunHistory.open(run)) {
-      CheckReport report =
-          new CheckReport(
-              run.toString(),
-              history,
-              Checker.checkTransactions(history, options),
-              RunLog.readFromHistory(history));
+      RunLog log = RunLog.readFromHistory(history);
+      CheckResult result =
+          Checker.checkTransactions(
+              history, options, found -> Incidents.selectExampleWindows(found, log, history));
+      CheckReport report = new CheckReport(run.toString(), history, result, log);
       JsonMapper mapper = new JsonMapper();
       if (!mapper
           .readTree(ResultsJson.formatReport(report))

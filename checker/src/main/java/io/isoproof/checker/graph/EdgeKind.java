@@ -49,7 +49,11 @@ public final class EdgeKind {
 
   /** Returns whether an edge of {@code kind} counts as rw in the class of a cycle. */
   public static boolean isAntiDependency(int kind) {
-    return ((1 << READ_WRITE | 1 << PREDICATE_READ_WRITE) >>> kind & 1) != 0;
+    return getAntiDependencyBit(kind) != 0;
+  }
+
+  static int getAntiDependencyBit(int kind) {
+    return (1 << READ_WRITE | 1 << PREDICATE_READ_WRITE) >>> kind & 1;
   }
 
   public static boolean isPredicate(int kind) {

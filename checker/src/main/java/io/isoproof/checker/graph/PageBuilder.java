@@ -252,17 +252,16 @@ public final class PageBuilder {
   private void countEdgesByRow() {
     long[] pending = edges.elements();
     int edgeCount = edges.size();
-    int lastRow = 0;
-    for (int index = 0; index < edgeCount; index++) {
-      lastRow = Math.max(lastRow, PendingEdge.getRow(pending[index]));
-    }
-    rowCount = lastRow + 1;
+    rowCount = graph.getPageSize();
     offsets = IntArrays.grow(offsets, rowCount + 1, 0);
-    values = LongArrays.grow(values, Math.max(edgeCount, rowCount + 1), 0);
     Arrays.fill(offsets, 0, rowCount + 1, 0);
     for (int index = 0; index < edgeCount; index++) {
       offsets[PendingEdge.getRow(pending[index]) + 1]++;
     }
+    while (rowCount > 1 && offsets[rowCount] == 0) {
+      rowCount--;
+    }
+    values = LongArrays.grow(values, Math.max(edgeCount, rowCount + 1), 0);
   }
 
   /** Puts each row's first index in {@code values[row]} and in {@code offsets[row + 1]}. */

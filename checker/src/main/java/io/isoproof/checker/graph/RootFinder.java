@@ -1,17 +1,16 @@
 package io.isoproof.checker.graph;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /** Computes the {@link RootLevel} of each row of a page. One thread owns an instance. */
 final class RootFinder {
   private static final int CHUNK_SIZE = 2048;
 
-  /** Keeps the work linear for a transaction with many reads. */
-  private static final int MAX_UNCACHED_EDGES = 64;
+  /** Marks a row whose {@link #maxSources} are not computed yet. */
+  private static final long UNKNOWN = Long.MIN_VALUE;
 
   private final DependencyGraph graph;
   private final RankSet indeterminateRanks;
@@ -19,16 +18,15 @@ final class RootFinder {
   /** Edges whose source has a higher rank than their target or is indeterminate. */
   private final long[] eligibleEdges = new long[CHUNK_SIZE];
 
-  private final Int2ObjectMap<SourceBounds> cachedBounds = new Int2ObjectOpenHashMap<>();
+  /**
+   * By row, the highest source among all of its edges, and then among those that are not rw. An
+   * indeterminate source counts as infinitely high.
+   */
+  private long[] maxSources = LongArrays.EMPTY_ARRAY;
+
   private byte[] levels = ByteArrays.EMPTY_ARRAY;
   private long baseVertex;
   private int rowCount;
-
-  /**
-   * The highest source among all of a vertex's edges, and among those that are not rw. An
-   * indeterminate source counts as infinitely high.
-   */
-  private record SourceBounds(long maxSource, long maxDependencySource) {}
 
   RootFinder(DependencyGraph graph) {
     this.graph = graph;
@@ -48,7 +46,8 @@ final class RootFinder {
       LongArrayList pendingEdges,
       int[] offsets,
       long[] sortedEdges) {
-    cachedBounds.clear();
+    maxSources = LongArrays.grow(maxSources, 2 * newRowCount, 0);
+    Arrays.fill(maxSources, 0, 2 * newRowCount, UNKNOWN);
     baseVertex = newBaseVertex;
     rowCount = newRowCount;
     levels = ByteArrays.grow(levels, rowCount, 0);
@@ -115,33 +114,32 @@ final class RootFinder {
    */
   private int findLevelThroughReader(long reader, long root, int[] offsets, long[] sortedEdges) {
     int row = (int) (reader - baseVertex);
-    int from = offsets[Math.min(row, rowCount)];
-    int to = offsets[Math.min(row + 1, rowCount)];
-    return to - from <= MAX_UNCACHED_EDGES
-        ? computeLevel(findBounds(reader, sortedEdges, from, to), root)
-        : computeLevel(
-            cachedBounds.computeIfAbsent(row, _ -> findBounds(reader, sortedEdges, from, to)),
-            root);
-  }
-
-  private static int computeLevel(SourceBounds bounds, long root) {
-    if (bounds.maxDependencySource() >= root) {
+    if (row >= rowCount) {
+      return RootLevel.REALTIME;
+    }
+    if (maxSources[2 * row] == UNKNOWN) {
+      computeMaxSources(row, sortedEdges, offsets[row], offsets[row + 1]);
+    }
+    if (maxSources[2 * row + 1] >= root) {
       return RootLevel.NONADJACENT;
     }
-    return bounds.maxSource() >= root ? RootLevel.ADJACENT : RootLevel.REALTIME;
+    return maxSources[2 * row] >= root ? RootLevel.ADJACENT : RootLevel.REALTIME;
   }
 
-  private SourceBounds findBounds(long vertex, long[] sortedEdges, int from, int to) {
+  private void computeMaxSources(int row, long[] sortedEdges, int from, int to) {
+    long vertex = baseVertex + row;
     long maxSource = -1;
     long maxDependencySource = -1;
     for (int index = from; index < to; index++) {
       long source = Adjacency.getSource(sortedEdges[index], vertex);
-      long bound = indeterminateRanks.contains(source) ? Long.MAX_VALUE : source;
+      // Kinds are unpredictable, so the loop selects with masks.
+      long bound = source | (-(long) indeterminateRanks.getBit(source) >>> 1);
       maxSource = Math.max(maxSource, bound);
-      if (!EdgeKind.isAntiDependency(Adjacency.getKind(sortedEdges[index]))) {
-        maxDependencySource = Math.max(maxDependencySource, bound);
-      }
+      long antiDependencyMask =
+          -EdgeKind.getAntiDependencyBit(Adjacency.getKind(sortedEdges[index]));
+      maxDependencySource = Math.max(maxDependencySource, bound | antiDependencyMask);
     }
-    return new SourceBounds(maxSource, maxDependencySource);
+    maxSources[2 * row] = maxSource;
+    maxSources[2 * row + 1] = maxDependencySource;
   }
 }

@@ -44,7 +44,7 @@ public final class CycleSearch {
   private static final int MAX_LONG_EXAMPLES = 1;
 
   /** How many pages with narrower cycles are searched for a type, which cannot change a verdict. */
-  private static final int MAX_OTHER_PAGES = 24;
+  private static final int MAX_OTHER_PAGES = 32;
 
   private final DependencyGraph graph;
   private final TimelineUnion timelines;
@@ -58,6 +58,7 @@ public final class CycleSearch {
   private final long visitsPerPage;
   private final WorkerLocal<DepthFirstSearch> searches;
   private final GroupSearch groupSearch;
+  private final ExampleCache examples;
   private final IndeterminateReach reach;
   private final IntPredicate pageFilter;
 
@@ -110,6 +111,7 @@ public final class CycleSearch {
     searches =
         new WorkerLocal<>(pool, () -> new DepthFirstSearch(graph, timelines, reach, vertexFilter));
     groupSearch = new GroupSearch(graph, timeline, pool, searches);
+    examples = new ExampleCache(graph, timelines, pool, searches, visitsPerPage);
   }
 
   /**
@@ -241,6 +243,7 @@ public final class CycleSearch {
       results.put((int) pageIndexes.get(index), updated.get(index));
     }
     groupSearch.updateVersions(versions);
+    examples.removeStaleResults(versions);
     settleUndecidedPages();
   }
 
@@ -346,7 +349,7 @@ public final class CycleSearch {
     }
     if (cycles.isEmpty()) {
       List<Integer> otherPages = listPages(result -> result.hasNarrowerCycle(searchedType));
-      cycles = findShortCycles(type, selectEvenly(otherPages, MAX_OTHER_PAGES), count);
+      cycles = findShortCycles(type, selectStably(otherPages, MAX_OTHER_PAGES), count);
     }
     return cycles;
   }
@@ -428,15 +431,7 @@ public final class CycleSearch {
       AnomalyType type, List<Integer> pageIndexes, int count) {
     int countPerPage = Math.ceilDiv(count, Math.max(1, pageIndexes.size()));
     return selectEvenly(
-        pool
-            .mapInputs(
-                pageIndexes,
-                (worker, page) ->
-                    createFinder(worker).findShortCycles(type, page, countPerPage, visitsPerPage))
-            .stream()
-            .flatMap(List::stream)
-            .toList(),
-        count);
+        examples.findShortCycles(type, pageIndexes, countPerPage, getVersions()), count);
   }
 
   private List<CycleCandidate> findSingleCycles(AnomalyType type, AnomalyType searchedType) {
@@ -460,6 +455,22 @@ public final class CycleSearch {
     return selectEvenly(
         groupResults.stream().flatMap(result -> result.cycles().stream()).toList(),
         MAX_LONG_EXAMPLES);
+  }
+
+  /**
+   * Returns at most {@code count} of the ascending {@code pageIndexes}: the first of each aligned
+   * range. Unlike with {@link #selectEvenly}, a further page changes few others in the selection.
+   */
+  private static List<Integer> selectStably(List<Integer> pageIndexes, int count) {
+    List<Integer> selected = pageIndexes;
+    for (int shift = 1; selected.size() > count; shift++) {
+      Map<Integer, Integer> firstPages = new TreeMap<>();
+      for (int page : selected) {
+        firstPages.putIfAbsent(page >> shift, page);
+      }
+      selected = List.copyOf(firstPages.values());
+    }
+    return selected;
   }
 
   private static <T> List<T> selectEvenly(List<T> items, int count) {

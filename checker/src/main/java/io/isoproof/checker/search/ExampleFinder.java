@@ -36,6 +36,12 @@ final class ExampleFinder {
   private final BreadthFirstSearch breadthFirst = new BreadthFirstSearch();
   private long remainingVisits;
 
+  // The bounds of the vertices whose edges or times the breadth-first searches have read.
+  private long minVisitedVertex = Long.MAX_VALUE;
+  private long maxVisitedVertex = Long.MIN_VALUE;
+
+  private boolean hasClassifiedIndeterminate;
+
   ExampleFinder(DependencyGraph graph, TimelineUnion timelines, DepthFirstSearch depthFirst) {
     this.graph = graph;
     this.timelines = timelines;
@@ -63,9 +69,9 @@ final class ExampleFinder {
         node -> {
           int part = (int) ((long) graph.getRow(depthFirst.getRoot()) * count / rowCount);
           if (!cycles.containsKey(part)) {
-            RankedSubgraph subgraph =
-                subgraphs.createSubgraph(
-                    depthFirst.getRoot(), type.getOrderScope() == OrderScope.REALTIME);
+            boolean usesRealtime = type.getOrderScope() == OrderScope.REALTIME;
+            RankedSubgraph subgraph = subgraphs.createSubgraph(depthFirst.getRoot(), usesRealtime);
+            noteVisit(depthFirst.getRoot() + (usesRealtime ? SlidingSubgraph.WINDOW_RANKS : 0));
             findCycleThrough(type, subgraph, node, VISITS_PER_START)
                 .filter(vertices -> !hasNarrowerCycle(type, subgraph, vertices))
                 .map(vertices -> CycleCandidate.fromVertices(type, vertices, graph))
@@ -74,6 +80,20 @@ final class ExampleFinder {
           return remainingVisits > 0 && cycles.size() < count;
         });
     return List.copyOf(cycles.values());
+  }
+
+  /** Returns whether a cycle's class may have depended on which commits are certain. */
+  boolean hasClassifiedIndeterminate() {
+    return hasClassifiedIndeterminate;
+  }
+
+  /** Adds to {@code footprint} the pages that the breadth-first searches have read. */
+  void includeVisitedPages(SearchFootprint footprint) {
+    if (minVisitedVertex <= maxVisitedVertex) {
+      int lastPage = graph.getPageCount() - 1;
+      footprint.includePage(Math.min(graph.getPageIndex(minVisitedVertex), lastPage));
+      footprint.includePage(Math.min(graph.getPageIndex(maxVisitedVertex), lastPage));
+    }
   }
 
   /**
@@ -173,10 +193,16 @@ final class ExampleFinder {
     return type.getCycleClass() == CycleClass.G_SINGLE ? node | CycleAutomaton.UNRESTRICTED : node;
   }
 
-  private static BreadthFirstSearch.PredecessorSource createInducedSource(
+  private void noteVisit(long vertex) {
+    minVisitedVertex = Math.min(minVisitedVertex, vertex);
+    maxVisitedVertex = Math.max(maxVisitedVertex, vertex);
+  }
+
+  private BreadthFirstSearch.PredecessorSource createInducedSource(
       RankedSubgraph subgraph, LongPredicate isMember) {
     BreadthFirstSearch.PredecessorSource source = subgraph.createSource();
     return (automaton, node, predecessors) -> {
+      noteVisit(CycleAutomaton.getVertex(node));
       source.listPredecessors(automaton, node, predecessors);
       predecessors.removeIf(
           (long predecessor) -> !isMember.test(CycleAutomaton.getVertex(predecessor)));
@@ -185,7 +211,8 @@ final class ExampleFinder {
 
   private boolean hasNarrowerCycle(AnomalyType type, RankedSubgraph subgraph, LongList vertices) {
     LongSet members = new LongOpenHashSet(vertices);
-
+    hasClassifiedIndeterminate |=
+        vertices.longStream().anyMatch(graph.getIndeterminateRanks()::contains);
     long firstNode = CycleAutomaton.packNode(vertices.getLong(0), CycleAutomaton.RESTRICTED);
     return CycleTypes.listIncludedTypes(type).stream()
         .filter(narrower -> narrower != type)

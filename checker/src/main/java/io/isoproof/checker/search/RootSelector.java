@@ -93,7 +93,8 @@ final class RootSelector {
 
   /** Returns false if no transaction from {@code minRank} on ends before {@code target} starts. */
   private static boolean mayPrecede(List<Timeline> pageTimelines, long minRank, long target) {
-    for (Timeline timeline : pageTimelines) {
+    for (int index = 0; index < pageTimelines.size(); index++) {
+      Timeline timeline = pageTimelines.get(index);
       if (timeline.getMinEndFromGroup(minRank) < timeline.getStart(target)) {
         return true;
       }
