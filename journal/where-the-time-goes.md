@@ -2,8 +2,58 @@
 
 ## The question for a fleet
 
-No night has run with the rotating shapes and the sweep of every node. On separate machines, which resource limits each phase between the last transaction and the verdict, and which machines finish last? One machine cannot show this, because its loopback has no bandwidth limit and all roles share its cores.
+No night had run with the rotating shapes and the sweep of every node. On separate machines, which resource limits each phase between the last transaction and the verdict, and which machines finish last? One machine cannot show this, because its loopback has no bandwidth limit and all roles share its cores.
+
+## Method
+
+The night is `examples/fleet.yaml` without its `schedule` and standby, with `--workers 2400 --rate 0 --seed 2` and `lost-update` at 2e-8. It is stopped after 360 million transactions. It has 21 VMs: nine nodes and four worker machines with 4 cores, five recorders and two checkers with 1 core, and the coordinator. Round trips take 2 ms. Traffic passes through a tunnel that uses the machines' own cores, and three TCP senders reached 426 MB/s into one worker machine. Each night is one run on other VMs, whose hosts are shared.
+
+Every machine logged `/proc/stat`, `/proc/diskstats` and `/proc/net/dev` four times a second. *Computing* is user time, *kernel* is system and interrupt time, most of it sending and receiving, *disk* is I/O wait, and *stolen* is time that the VM's host gave to others. Request times come from the recorded history.
+
+## The night at 425c85b9: 68.8 s
+
+361.4 million transactions at 214,000 a second, 19.4 million keys and 57 faults. The anomaly was proven live.
+
+| Phase | Took, s | Limit, s | How the limit is counted | Machines done: half; 90%; last, s | Computing | Kernel | Disk | Stolen | Idle | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Heal and settle | 2.6 | 2.4 | `timeouts.settle`, the probe and four clock samples | One timer | Checkers 76% | 11% | 2% | 1% | 10% | The timer. The digests barely fit into it |
+| **Sweep** | **61.5** | **2.0** | 3.3 GB of lists into four machines at 426 MB/s | Nodes: **32; 53; 61** | Nodes 14%, workers 11% | 8%, 10% | 1%, 0% | 20%, 4% | 58%, 75% | Each other |
+| Rereads | 0.8 | 0.1 | One query | One checker answers | Checkers 66%, with the next row | 5% | 0% | 1% | 28% | The checker's core |
+| Stop and seal | 0.8 | 0.4 | The exit of a JVM, and two rounds of fsync | Not recorded for each machine | Nodes 1% | 4% | 0% | 6% | 89% | The nodes' exits |
+| Final check | 3.2 | 0.1 | Writing the results. Nearly all data arrived earlier | The first checker counts | Checkers 90% | 6% | 0% | 1% | 3% | The checker's core |
+| **Total** | **68.8** | **5.0** | | | | | | | | |
+
+The sweep's shares are for the 54 s until eight of the nine nodes were done. Its 90,828 range reads took 10.5 ms at the median and 96 ms at the 99th percentile.
+
+| Node | Done after, s | Median; 99th percentile of a read, ms | Reads in flight, mean | Stolen in the first 25 s | CPU s |
+|---|---|---|---|---|---|
+| n3, n5, n1 | 24, 25, 25 | 7 to 8; 16 to 21 | 3.2 to 3.5 | 1 to 8% | 38 |
+| n7, n4 | 29, 32 | 11; 28 to 43 | 4.2 to 4.4 | 12 to 18% | 50 to 52 |
+| n6, n8 | 38, 41 | 11 to 16; 81 to 123 | 5.0 to 5.2 | 35 to 47% | 48 to 57 |
+| n2, n9 | 53, 61 | 19 to 29; 125 to 163 | 5.4 to 5.8 | 54 to 65% | 48 to 57 |
+
+- **The machines mostly waited.** Even the fastest nodes were 60% idle, with three reads in flight. Each node received 137 MB of key numbers, and sent 370 MB of lists.
+- **The last nodes were on slower machines.** All had the same work, and their order follows the stolen time. A node's reads cannot move to another node, so only less work for each key and fewer wake-ups shorten that tail.
+- **A node's CPU time is the next limit:** 2 µs a key, or 9.4 s on four cores.
+- **Wrong guess:** that the workers' bandwidth limited the sweep. They received 24 MB/s each.
 
 ## The question for 100 small machines
 
-A million transactions a second on 500 one-core machines needs five cells of 300 nodes, 20,000 workers and 200,000 a second each. No run has packed a machine that densely. Which role saturates first in one such cell?
+A million transactions a second on 500 one-core machines needs five cells of 300 nodes, 20,000 workers and 200,000 a second each. No run had packed a machine that densely. Which role saturates first in one such cell?
+
+## Hard cases at 425c85b9
+
+One run each. The cell has 100 one-core machines: a coordinator, five recorders, two checkers, and 92 for 33 clusters of nine nodes and 19,800 workers. It runs for four minutes at a limit of 200,000 a second, with the default faults and `lost-update` at 1e-5 in one cluster, which was the only one with proofs.
+
+| Run | Rate | Verdict, s | Heal and settle | Sweep | Rereads | Final check | What limited it |
+|---|---|---|---|---|---|---|---|
+| The night's fleet for 3 minutes, with `lost-update` at 1 | 188,000 | 17.7 | 2.7 | 8.0 | 1.4 | 5.0 | Not profiled. It counted 323,000 cycles in 34 million transactions |
+| The cell, with the default of 198 worker processes | 108,000 | 98.7 | 35.3 | 7.4 | 44.7 | 8.9 | Rate: the shared machines, at 12% idle. Verdict: the checker |
+| The cell, with 33 worker processes | 169,000 | 53.8 | 7.4 | 18.0 | 18.1 | 8.9 | The same, at 24% idle on average, and under 5% on a tenth of them |
+
+- **The one-core checker sets a cell's verdict time.** It was 96 to 99% busy in the sweep, the rereads and the final check, while the nodes' machines were 60 to 92% idle. So many workers have more live keys than the 400,000 that digests may exclude. A third to a half of the ranges got no digest, and were recorded as lists for each of nine nodes.
+- **The default of one process for each 100 workers costs a third of the rate.** 198 processes used 20 cores and 46 GB, and 33 used 7.6 cores and 8 GB for more transactions.
+- Nodes used 31 cores, or 185 µs a transaction, and agents 4.1 cores. The kernel and the tunnel took 23% of the shared machines.
+- The checker needed 4.8 µs a transaction with 33 clusters, and 1.8 µs in the night.
+- The workload began 55 s after the command with 198 processes. 43 to 56% of the planned faults were skipped, because their cluster was still recovering.
+- The progress line counted 83 cycles where the result had "at least 7".
