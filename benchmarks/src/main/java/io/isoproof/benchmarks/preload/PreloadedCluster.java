@@ -32,6 +32,7 @@ public final class PreloadedCluster implements AutoCloseable {
 
   private final PreloadedDatabase database;
   private final Path directory;
+  private final Path secretFile;
   private final Cluster cluster;
   private final BulkLoader loader;
   private final ServerProcesses servers = new ServerProcesses();
@@ -48,7 +49,7 @@ public final class PreloadedCluster implements AutoCloseable {
                 index ->
                     new Node(index, "n" + (index + 1), "127.0.0.1", firstPort + index * portCount))
             .toList();
-    Path secretFile = directory.resolve("secret");
+    secretFile = this.directory.resolve("secret");
     if (!Files.exists(secretFile)) {
       SecretFiles.writeFile(secretFile, RunSecretFile.generateSecret());
     }
@@ -62,7 +63,7 @@ public final class PreloadedCluster implements AutoCloseable {
   }
 
   public Cluster getClientCluster() {
-    return database.createClientCluster(cluster);
+    return database.createClientCluster(cluster, secretFile);
   }
 
   public List<Process> getProcesses() {

@@ -6,6 +6,7 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
 import io.isoproof.databases.common.CommonOptions;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ public enum PreloadedDatabase {
   }
 
   /** Returns {@code servers} as the workers see them. */
-  Cluster createClientCluster(Cluster servers) {
+  Cluster createClientCluster(Cluster servers, Path secretFile) {
     if (this != EXTERNAL) {
       return servers;
     }
@@ -52,13 +53,11 @@ public enum PreloadedDatabase {
     Map<String, String> options = createDefaultOptions(loadClientPlugin());
     options.put(
         "client-command",
-        Commands.quoteArguments(
-            List.of(
-                "env",
-                "PGPASSWORD=" + CommonOptions.getPassword(servers),
-                example + "run-installed.sh",
-                "python3",
-                example + "patroni_client.py")));
+        "PGPASSWORD=$(cat %s) exec %s"
+            .formatted(
+                Commands.quoteArguments(List.of(secretFile.toString())),
+                Commands.quoteArguments(
+                    List.of(example + "run-installed.sh", "python3", example + "patroni_client.py"))));
     return new Cluster(servers.runId(), servers.nodes(), options);
   }
 
