@@ -55,28 +55,41 @@ record HistoryFetch(
    * placement may lack replacements.
    *
    * @param completeRecorders those that have the final seal. Without one of them, all are fetched
+   * @param joinTimeout how long to wait for an agent, unless the others have supplied a majority of
+   *     the copies and the whole history
    * @throws ConfigurationException if the fetched history is not whole
    */
   void fetchHistory(
       List<Placement.Location> recorders, List<String> completeRecorders, Duration joinTimeout) {
     long joinDeadlineMillis = loop.getClockMillis() + joinTimeout.toMillis();
+    long connectionDeadlineMillis =
+        Math.min(joinDeadlineMillis, loop.getClockMillis() + CONNECTION_TIMEOUT.toMillis());
     Predicate<Placement.Location> isComplete =
         recorder -> completeRecorders.contains(recorder.name());
     Predicate<Placement.Location> isReachable =
         recorder -> fleet.findConnectedAgent(recorder.agent()).isPresent();
     List<Placement.Location> remaining = new ArrayList<>(recorders);
     boolean hasFinalSeal = false;
+    int fetchedCount = 0;
     while (!remaining.isEmpty()) {
       loop.runUntil(
           () ->
               remaining.stream().allMatch(isReachable)
                   || remaining.stream().anyMatch(isComplete.and(isReachable)),
-          Duration.ofMillis(joinDeadlineMillis - loop.getClockMillis()));
+          Duration.ofMillis(connectionDeadlineMillis - loop.getClockMillis()));
+      // A majority has the final seal, if there is one.
+      if (remaining.stream().noneMatch(isReachable)
+          && !(2 * fetchedCount > recorders.size() && RunHistory.findGaps(runDirectory).isEmpty())) {
+        loop.runUntil(
+            () -> remaining.stream().anyMatch(isReachable),
+            Duration.ofMillis(joinDeadlineMillis - loop.getClockMillis()));
+      }
       remaining.sort(
           Comparator.comparing(isReachable.negate()::test)
               .thenComparing(isComplete.negate()::test));
       Placement.Location recorder = remaining.removeFirst();
       if (fetchRecorder(new RemoteCopy(recorder))) {
+        fetchedCount++;
         hasFinalSeal |= isComplete.test(recorder);
         if (hasFinalSeal && !remaining.isEmpty() && RunHistory.findGaps(runDirectory).isEmpty()) {
           return;

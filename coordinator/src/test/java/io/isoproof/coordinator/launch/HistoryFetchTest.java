@@ -3,6 +3,7 @@ package io.isoproof.coordinator.launch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,7 +64,7 @@ class HistoryFetchTest {
 
     @Override
     public CompletableFuture<Long> fetchFiles(String runId, String remotePath, Path localPath) {
-      assertThat(remotePath).isEqualTo(RECORDER_PATH);
+      assertThat(remotePath).isIn(RECORDER_PATH, "recorders/" + name);
       sourceAgents.add(name);
       try {
         for (Path file : files) {
@@ -98,6 +100,11 @@ class HistoryFetchTest {
   }
 
   private void connectAgent(String name, List<Path> files) {
+    registerAgent(name, files);
+    loop.runUntil(() -> fleet.findConnectedAgent(name).isPresent(), EventLoop.NO_TIMEOUT);
+  }
+
+  private void registerAgent(String name, List<Path> files) {
     fleet.receiveRequest(
         new FakeAgent(name, files, sourceAgents),
         new CoordinatorRequest.Register(
@@ -117,7 +124,6 @@ class HistoryFetchTest {
                 null,
                 0,
                 AgentDescription.Availability.AVAILABLE)));
-    loop.runUntil(() -> fleet.findConnectedAgent(name).isPresent(), EventLoop.NO_TIMEOUT);
   }
 
   private void fetchHistory(String firstAgent) {
@@ -176,6 +182,43 @@ class HistoryFetchTest {
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("the fetched history is not whole");
     assertThat(sourceAgents).containsExactly("first");
+  }
+
+  @Test
+  void lostMachineIsNotAwaitedIfAMajorityHasTheWholeHistory() throws IOException {
+    connectAgent("r1", writeCopy("r1", true));
+    connectAgent("r3", writeCopy("r3", true));
+
+    assertTimeoutPreemptively(Duration.ofMinutes(1), this::fetchThreeRecorders);
+
+    assertThat(sourceAgents).containsExactly("r1", "r3");
+  }
+
+  @Test
+  void lateAgentIsAwaitedIfOnlyAMinorityIsFetched() throws IOException {
+    connectAgent("r1", writeCopy("r1", true));
+    List<Path> lateFiles = writeCopy("r2", true);
+    long joinMillis = loop.getClockMillis() + 4_000; // After the agents that are up have dialled.
+    loop.addPeriodicTask(Duration.ofMillis(100),
+        () -> {
+          if (loop.getClockMillis() >= joinMillis && fleet.findAgent("r2").isEmpty()) {
+            registerAgent("r2", lateFiles);
+          }
+        });
+
+    assertTimeoutPreemptively(Duration.ofMinutes(1), this::fetchThreeRecorders);
+
+    assertThat(sourceAgents).containsExactly("r1", "r2");
+  }
+
+  private void fetchThreeRecorders() {
+    new HistoryFetch(loop, fleet, "run", runDirectory, _ -> {})
+        .fetchHistory(
+            Stream.of("r1", "r2", "r3")
+                .map(name -> new Placement.Location(name, name, name, 7_100))
+                .toList(),
+            List.of(),
+            Duration.ofHours(1));
   }
 
   @Test
