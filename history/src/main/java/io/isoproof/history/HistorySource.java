@@ -4,6 +4,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +36,19 @@ public interface HistorySource extends AutoCloseable {
     readBlock(blockIndex, target);
   }
 
+  /** Decodes a block's keys. The other columns are left unspecified. */
+  default void readKeys(int blockIndex, TransactionBlock target) {
+    readOperations(blockIndex, target);
+  }
+
   /** As {@link #readBlock}, but leaves the micro-operations, keys and elements unspecified. */
   default void readTimes(int blockIndex, TransactionBlock target) {
     readBlock(blockIndex, target);
   }
 
-  /** Decodes a block's outcomes and wall-time columns. The others are left unspecified. */
+  /**
+   * Decodes a block's outcomes, processes and wall-time columns. The others are left unspecified.
+   */
   default void readWallTimes(int blockIndex, TransactionBlock target) {
     readBlockWithWallTimes(blockIndex, target);
   }
@@ -134,6 +143,11 @@ public interface HistorySource extends AutoCloseable {
   /** Returns a key as the original history wrote it. */
   default String formatKey(long key) {
     return Long.toString(key);
+  }
+
+  /** Returns a thread-safe test of whether {@link #formatKey} gives one of {@code keyNames}. */
+  default LongPredicate createKeyTest(Set<String> keyNames) {
+    return key -> keyNames.contains(formatKey(key));
   }
 
   /** Returns a list element as the original history wrote it. */

@@ -57,7 +57,8 @@ public enum PreloadedDatabase {
             .formatted(
                 Commands.quoteArguments(List.of(secretFile.toString())),
                 Commands.quoteArguments(
-                    List.of(example + "run-installed.sh", "python3", example + "patroni_client.py"))));
+                    List.of(
+                        example + "run-installed.sh", "python3", example + "patroni_client.py"))));
     return new Cluster(servers.runId(), servers.nodes(), options);
   }
 

@@ -79,7 +79,8 @@ record HistoryFetch(
           Duration.ofMillis(connectionDeadlineMillis - loop.getClockMillis()));
       // A majority has the final seal, if there is one.
       if (remaining.stream().noneMatch(isReachable)
-          && !(2 * fetchedCount > recorders.size() && RunHistory.findGaps(runDirectory).isEmpty())) {
+          && !(2 * fetchedCount > recorders.size()
+              && RunHistory.findGaps(runDirectory).isEmpty())) {
         loop.runUntil(
             () -> remaining.stream().anyMatch(isReachable),
             Duration.ofMillis(joinDeadlineMillis - loop.getClockMillis()));

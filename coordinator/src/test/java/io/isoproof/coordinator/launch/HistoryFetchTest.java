@@ -2,8 +2,8 @@ package io.isoproof.coordinator.launch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
@@ -27,8 +27,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -199,7 +199,8 @@ class HistoryFetchTest {
     connectAgent("r1", writeCopy("r1", true));
     List<Path> lateFiles = writeCopy("r2", true);
     long joinMillis = loop.getClockMillis() + 4_000; // After the agents that are up have dialled.
-    loop.addPeriodicTask(Duration.ofMillis(100),
+    loop.addPeriodicTask(
+        Duration.ofMillis(100),
         () -> {
           if (loop.getClockMillis() >= joinMillis && fleet.findAgent("r2").isEmpty()) {
             registerAgent("r2", lateFiles);

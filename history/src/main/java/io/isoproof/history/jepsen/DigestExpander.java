@@ -20,6 +20,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongImmutableList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,6 +30,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +47,29 @@ final class DigestExpander implements AutoCloseable {
   /** A digest, and the blocks of the store that have lists of its range. */
   private record Expansion(DigestRead read, IntList blockIndexes) {}
 
-  DigestExpander(HistorySource history) {
-    DigestRead.groupByBatchCounts(new DigestFinder(history).findReads())
-        .forEach(reads -> storeLists(history, reads));
+  /** Leaves out digests of which {@code filter} can select no read. */
+  DigestExpander(HistorySource history, ExportFilter filter, BlockSurvey survey) {
+    // Only a run has digests, and its keys are decimal numbers.
+    Set<Long> firstKeys =
+        filter.keyNames().stream()
+            .filter(name -> name.matches("[0-9]{1,18}"))
+            .map(name -> KeyRanges.findFirstKey(Long.parseLong(name)))
+            .collect(toSet());
+    List<DigestRead> selectedReads =
+        new DigestFinder(history)
+            .findReads().stream()
+                .filter(
+                    read ->
+                        filter.keyNames().isEmpty() || firstKeys.contains(read.digest().firstKey()))
+                .filter(
+                    read -> survey.overlapsTimeRange(history.findBlockIndex(read.rank()), filter))
+                .toList();
+    DigestRead.groupByBatchCounts(selectedReads)
+        .forEach(reads -> storeLists(history, reads, survey));
+  }
+
+  LongStream streamRanks() {
+    return expansionsByRank.keySet().longStream();
   }
 
   boolean isDigest(long rank) {
@@ -104,20 +128,21 @@ final class DigestExpander implements AutoCloseable {
   }
 
   /** Stores the lists of {@code reads}, which have the same batch counts. */
-  private void storeLists(HistorySource history, List<DigestRead> reads) {
+  private void storeLists(HistorySource history, List<DigestRead> reads, BlockSurvey survey) {
     Map<Integer, Long> batchCounts = reads.getFirst().batchCounts();
-    Set<Long> firstKeys = reads.stream().map(read -> read.digest().firstKey()).collect(toSet());
+    LongSet firstKeys =
+        LongOpenHashSet.toSet(reads.stream().mapToLong(read -> read.digest().firstKey()));
     Map<Long, IntList> blocksByRange = new HashMap<>();
-    LongestReads longestReads =
-        new LongestReads(
-            history, batchCounts, key -> firstKeys.contains(KeyRanges.findFirstKey(key)));
-    for (int index = 0; index < history.getBlockCount(); index++) {
+    LongPredicate isSelected = key -> firstKeys.contains(KeyRanges.findFirstKey(key));
+    LongestReads longestReads = new LongestReads(history, batchCounts, isSelected);
+    for (int index :
+        survey.selectBlocksWithKey(survey.streamAllBlocks(), isSelected).stream().toArray()) {
       longestReads.addBlock(index);
-      if (longestReads.countValues() > MAX_BUFFERED_VALUE_COUNT
-          || index == history.getBlockCount() - 1) {
+      if (longestReads.countValues() > MAX_BUFFERED_VALUE_COUNT) {
         writeRanges(longestReads.takeLists(), blocksByRange);
       }
     }
+    writeRanges(longestReads.takeLists(), blocksByRange);
     for (DigestRead read : reads) {
       expansionsByRank.put(
           read.rank(),

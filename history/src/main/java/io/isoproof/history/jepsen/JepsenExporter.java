@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Writes a history as Jepsen operations. Blocks are decoded and sorted in parallel, merged a few at
@@ -25,21 +24,26 @@ public final class JepsenExporter {
   private static final long HEAP_BYTES_PER_THREAD = 256 << 20;
 
   private final HistorySource history;
-  private final int threadCount = chooseThreadCount();
+  private final int threadCount = chooseThreadCount(MAX_THREAD_COUNT);
   private final ParallelBlockReader reader;
   private final ExportPlan plan;
   private final DigestExpander digests;
   private final TransactionSelector selector;
+  private final BlockSurvey survey;
   private long transactionCount;
 
   private record SortedRun(int blockIndex, List<ExportedTransaction> transactions) {}
 
-  private JepsenExporter(HistorySource history, DigestExpander digests, ExportFilter filter) {
+  private JepsenExporter(
+      HistorySource history, DigestExpander digests, ExportFilter filter, BlockSurvey survey) {
     this.history = history;
     this.digests = digests;
-    reader = new ParallelBlockReader(history, Math.ceilDiv(threadCount, 2));
-    plan = new ExportPlan(new ParallelBlockReader(history, threadCount), history.getBlockCount());
-    selector = new TransactionSelector(history, digests, filter, plan);
+    this.survey = survey;
+    reader = new ParallelBlockReader(history::readBlockWithWallTimes, Math.ceilDiv(threadCount, 2));
+    selector = new TransactionSelector(history, digests, filter, survey);
+    plan =
+        new ExportPlan(
+            new ParallelBlockReader(history::readTimes, threadCount), selector.getBlocks());
   }
 
   /** Writes the selected part of {@code history}, and returns its number of transactions. */
@@ -72,10 +76,11 @@ public final class JepsenExporter {
       JepsenFormat format,
       OutputStream output)
       throws IOException {
-    try (DigestExpander digests = new DigestExpander(history)) {
-      JepsenExporter exporter = new JepsenExporter(history, digests, filter);
+    BlockSurvey survey = new BlockSurvey(history, chooseThreadCount(Integer.MAX_VALUE));
+    try (DigestExpander digests = new DigestExpander(history, filter, survey)) {
+      JepsenExporter exporter = new JepsenExporter(history, digests, filter, survey);
       NemesisOperations nemesis =
-          new NemesisOperations(history, format, faults, filter, exporter.plan.getOriginMicros());
+          new NemesisOperations(history, format, faults, filter, survey.getOriginMicros());
       return exporter.writeHistory(controlRecords, nemesis, format, output);
     }
   }
@@ -87,11 +92,12 @@ public final class JepsenExporter {
       OutputStream output)
       throws IOException {
     OperationFormatter formatter =
-        new OperationFormatter(history, format, selector, plan.getOriginMicros());
+        new OperationFormatter(history, format, selector, survey.getOriginMicros());
     try (ExportWriter writer = new ExportWriter(formatter, nemesis, output, threadCount)) {
       writer.beginHistory(listMarkers(controlRecords));
       mergeBlocks(
-          new OperationMerger(new ProcessAllocator(plan.getMaxProcess()), writer::writeOperation));
+          new OperationMerger(
+              new ProcessAllocator(survey.getMaxProcess()), writer::writeOperation));
       writer.endHistory();
     } catch (ExportWriter.OutputException exception) {
       throw exception.getCause();
@@ -117,9 +123,7 @@ public final class JepsenExporter {
             plan.streamBlocksWithEarlyStarts(), (index, block) -> sortRows(index, block, true))
         .forEachOrdered(run -> addRun(merger, run));
     reader
-        .mapBlocks(
-            IntStream.range(0, history.getBlockCount()),
-            (index, block) -> sortRows(index, block, false))
+        .mapBlocks(plan.streamBlocks(), (index, block) -> sortRows(index, block, false))
         .forEachOrdered(
             run -> {
               merger.emitOperationsUpTo(plan.getWatermark(run.blockIndex()) - 1);
@@ -158,11 +162,11 @@ public final class JepsenExporter {
     return new SortedRun(blockIndex, transactions);
   }
 
-  private static int chooseThreadCount() {
+  private static int chooseThreadCount(int maxCount) {
     Runtime runtime = Runtime.getRuntime();
     return Math.clamp(
         runtime.maxMemory() / HEAP_BYTES_PER_THREAD,
         1,
-        Math.min(runtime.availableProcessors(), MAX_THREAD_COUNT));
+        Math.min(runtime.availableProcessors(), maxCount));
   }
 }

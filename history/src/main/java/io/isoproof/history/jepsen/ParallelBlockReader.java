@@ -1,10 +1,10 @@
 package io.isoproof.history.jepsen;
 
-import io.isoproof.history.HistorySource;
 import io.isoproof.history.TransactionBlock;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -12,18 +12,19 @@ import java.util.stream.Stream;
 
 /** Decodes blocks a bounded distance ahead of their consumer. Safe for concurrent use. */
 final class ParallelBlockReader {
-  private final HistorySource history;
+  private final BiConsumer<Integer, TransactionBlock> decoder;
   private final int parallelism;
   private final Queue<TransactionBlock> idleBlocks = new ConcurrentLinkedQueue<>();
 
-  ParallelBlockReader(HistorySource history, int parallelism) {
-    this.history = history;
+  /** {@code decoder} is one of the read methods of a history. */
+  ParallelBlockReader(BiConsumer<Integer, TransactionBlock> decoder, int parallelism) {
+    this.decoder = decoder;
     this.parallelism = parallelism;
   }
 
   /**
    * Returns the results of {@code mapper} in the order of {@code blockIndexes}. It receives an
-   * index and that block, with wall times, and must not keep the block.
+   * index and that block, and must not keep the block.
    */
   <T> Stream<T> mapBlocks(IntStream blockIndexes, BiFunction<Integer, TransactionBlock, T> mapper) {
     return blockIndexes
@@ -34,7 +35,7 @@ final class ParallelBlockReader {
   private <T> T mapBlock(int blockIndex, BiFunction<Integer, TransactionBlock, T> mapper) {
     TransactionBlock block =
         Objects.requireNonNullElseGet(idleBlocks.poll(), TransactionBlock::new);
-    history.readBlockWithWallTimes(blockIndex, block);
+    decoder.accept(blockIndex, block);
     T result = mapper.apply(blockIndex, block);
     idleBlocks.add(block);
     return result;

@@ -12,6 +12,8 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Applies an {@link ExportFilter} so that the result has no anomaly that the history lacks: outside
@@ -19,26 +21,42 @@ import java.util.List;
  * Immutable after construction.
  */
 final class TransactionSelector {
-  private final HistorySource history;
   private final DigestExpander digests;
   private final ExportFilter filter;
+  private final LongPredicate keyTest;
   private final long originMicros;
   private final Long2ObjectOpenHashMap<LongSet> readElementsByKey = new Long2ObjectOpenHashMap<>();
+  private final BitSet blocks = new BitSet();
 
   /** With a time range, this reads the blocks in it to find the elements that its reads return. */
   TransactionSelector(
-      HistorySource history, DigestExpander digests, ExportFilter filter, ExportPlan plan) {
-    this.history = history;
+      HistorySource history, DigestExpander digests, ExportFilter filter, BlockSurvey survey) {
     this.digests = digests;
     this.filter = filter;
-    originMicros = plan.getOriginMicros();
-    TransactionBlock block = new TransactionBlock();
-    for (int index = 0; filter.hasTimeRange() && index < history.getBlockCount(); index++) {
-      if (plan.overlapsTimeRange(index, filter)) {
+    keyTest = history.createKeyTest(filter.keyNames());
+    originMicros = survey.getOriginMicros();
+    IntStream blocksInRange =
+        survey.streamAllBlocks().filter(index -> survey.overlapsTimeRange(index, filter));
+    if (filter.keyNames().isEmpty()) {
+      blocksInRange.forEach(blocks::set);
+    } else {
+      blocks.or(survey.selectBlocksWithKey(blocksInRange, this::isSelectedKey));
+      digests.streamRanks().mapToInt(history::findBlockIndex).forEach(blocks::set);
+    }
+    if (filter.hasTimeRange()) {
+      TransactionBlock block = new TransactionBlock();
+      for (int index : blocks.stream().toArray()) {
         history.readBlockWithWallTimes(index, block);
         collectReadElements(history.getBlockBase(index), block);
       }
+      blocks.or(
+          survey.selectBlocksWithKey(survey.streamAllBlocks(), readElementsByKey::containsKey));
     }
+  }
+
+  /** Returns the blocks in which {@link #selectRows} may find a row. */
+  BitSet getBlocks() {
+    return blocks;
   }
 
   /** Returns the rows of {@code block} to export. */
@@ -127,7 +145,7 @@ final class TransactionSelector {
   }
 
   private boolean isSelectedKey(long key) {
-    return filter.keyNames().isEmpty() || filter.keyNames().contains(history.formatKey(key));
+    return filter.keyNames().isEmpty() || keyTest.test(key);
   }
 
   private boolean isInRange(long wallStartMicros) {

@@ -108,6 +108,15 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
   }
 
   @Override
+  public void readKeys(int blockIndex, TransactionBlock target) {
+    if (isStored(blockIndex)) {
+      blocks.readKeys(blockIndex, target);
+    } else {
+      unpaired.readBlock(0, target);
+    }
+  }
+
+  @Override
   public void readTimes(int blockIndex, TransactionBlock target) {
     decodeBlock(blockIndex, target, BlockSequence.Columns.TIMES);
   }

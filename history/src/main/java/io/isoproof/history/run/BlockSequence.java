@@ -232,6 +232,15 @@ final class BlockSequence {
     appendLostRows(target, blocks.get(blockIndex).getSummary().rowCount());
   }
 
+  void readKeys(int blockIndex, TransactionBlock target) {
+    decodeRows(
+        blockIndex,
+        (segment, decoder) -> {
+          decoder.decodeKeys(segment, target);
+          return target;
+        });
+  }
+
   void readWallTimes(int blockIndex, TransactionBlock target) {
     decodeRows(
         blockIndex,

@@ -39,7 +39,8 @@ public final class RowDecoder {
   private enum Selection {
     ALL,
     WITHOUT_OPERATIONS,
-    WITHOUT_ORDER
+    WITHOUT_ORDER,
+    KEYS
   }
 
   /**
@@ -60,6 +61,11 @@ public final class RowDecoder {
   /** As {@link #decodeRows}, but leaves the streams, processes and stamps unspecified. */
   public void decodeRowsWithoutOrder(Segment segment, TransactionBlock target) {
     decodeSections(segment, target, Selection.WITHOUT_ORDER);
+  }
+
+  /** As {@link #decodeRows}, but decodes only the keys. */
+  public void decodeKeys(Segment segment, TransactionBlock target) {
+    decodeSections(segment, target, Selection.KEYS);
   }
 
   /** Returns the rows that are not in the first {@code batchCounts} batches of their streams. */
@@ -115,6 +121,12 @@ public final class RowDecoder {
     int operationCount = columns.readCount("micro-operation count");
     int keyCount = columns.readCount("key count");
     int elementCount = columns.readCount("element count");
+    if (selection == Selection.KEYS) {
+      skipToKeys(columns);
+      target.resize(0, 0, keyCount, 0);
+      columns.readColumn(keyCount, target.getKeys());
+      return;
+    }
     target.setRowCount(summary.rowCount());
     if (selection == Selection.WITHOUT_ORDER) {
       readBatchStreams(columns);
@@ -132,6 +144,16 @@ public final class RowDecoder {
       target.resize(summary.rowCount(), operationCount, keyCount, elementCount);
       readOperationColumns(summary, columns, target);
     }
+  }
+
+  private void skipToKeys(ColumnReader columns) {
+    readBatchStreams(columns);
+    columns.skipColumn(); // The batches' row counts.
+    columns.skipColumn(); // The headers.
+    skipCountedColumns(columns, "process count", 7); // Also stamps, key indexes and kinds.
+    skipCountedColumns(columns, "append count", 1);
+    skipCountedColumns(columns, "read count", 1);
+    skipCountedColumns(columns, "list count", 1);
   }
 
   private static void skipCountedColumns(ColumnReader columns, String countName, int columnCount) {

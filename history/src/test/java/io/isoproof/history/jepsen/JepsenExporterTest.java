@@ -18,9 +18,13 @@ import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
+import io.isoproof.history.run.HistoryWriter;
+import io.isoproof.history.run.RunHistory;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -146,6 +151,52 @@ class JepsenExporterTest {
     ExportFilter filter = new ExportFilter(Set.of(), Duration.ofSeconds(2), Duration.ofSeconds(3));
     assertThat(describeText(convertText(HISTORY, filter, JepsenFormat.EDN)))
         .containsExactly("OK :x+1 :y+1", "OK :x=[1]");
+  }
+
+  @Test
+  void skipsNoBlockThatAFilterNeeds(@TempDir Path directory) throws IOException {
+    List<RecordedTransaction> transactions = generateDelayedReads(300);
+    try (HistoryWriter writer = new HistoryWriter(directory, 1)) {
+      for (int start = 0; start < transactions.size(); start += 10) {
+        List<RecordedTransaction> part = transactions.subList(start, start + 10);
+        writer.appendAll(part.size(), part::stream);
+      }
+      writer.seal();
+    }
+    Duration from = Duration.ofSeconds(205);
+    Duration until = Duration.ofSeconds(207);
+    try (HistorySource stored = RunHistory.open(directory)) {
+      assertThat(stored.getBlockCount()).isGreaterThan(20);
+
+      assertThat(describeExport(stored, new ExportFilter(Set.of("7"), null, null)))
+          .containsExactly("OK 7+1", "OK 7=[1]");
+      assertThat(describeExport(stored, new ExportFilter(Set.of(), from, until)))
+          .containsExactly("OK 105+1", "OK 106+1", "OK 205+1 105=[1]", "OK 206+1 106=[1]");
+      assertThat(describeExport(stored, new ExportFilter(Set.of("106"), from, until)))
+          .containsExactly("OK 106+1", "OK 106=[1]");
+      assertThat(describeExport(stored, new ExportFilter(Set.of("07", "x"), null, null))).isEmpty();
+    }
+  }
+
+  private static List<String> describeExport(HistorySource history, ExportFilter filter)
+      throws IOException {
+    return describeText(exportHistory(history, filter, JepsenFormat.EDN));
+  }
+
+  /** Returns a transaction for each second. It appends to its key, and reads that of 100 s ago. */
+  private static List<RecordedTransaction> generateDelayedReads(int count) {
+    List<RecordedTransaction> transactions = new ArrayList<>();
+    for (long key = 0; key < count; key++) {
+      List<MicroOperation> operations = new ArrayList<>(List.of(new MicroOperation.Append(key, 1)));
+      if (key >= 100) {
+        operations.add(new MicroOperation.Read(key - 100, LongList.of(1)));
+      }
+      long micros = key * 1_000_000;
+      transactions.add(
+          RecordedTransaction.of(
+              "t" + key, 0, Outcome.OK, operations, new Timing(0, micros, micros + 1, micros, 1)));
+    }
+    return transactions;
   }
 
   @Test
