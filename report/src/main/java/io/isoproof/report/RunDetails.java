@@ -4,6 +4,7 @@ import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.isoproof.run.log.ControlRecord.PhaseStarted;
 import io.isoproof.run.log.ControlRecord.ProcessExited;
 import io.isoproof.run.log.ControlRecord.RecorderReplaced;
@@ -94,6 +95,16 @@ public record RunDetails(
     return CellScoped.unwrapValues(faults);
   }
 
+  @JsonProperty(value = "untested", access = JsonProperty.Access.READ_ONLY)
+  List<String> listUntestedNames() {
+    return listUntested().stream().map(FaultCoverage.Subject::name).toList();
+  }
+
+  private List<FaultCoverage.Subject> listUntested() {
+    return FaultCoverage.listUntested(
+        listFaults(), clusters.stream().mapToInt(ClusterRow::nodeCount).max().orElse(0));
+  }
+
   /** Returns what the run tested, and its unplanned events, as texts, by their labels. */
   Map<String, String> describeFacts(String sweepDescription) {
     Map<String, String> facts = new LinkedHashMap<>();
@@ -104,6 +115,9 @@ public record RunDetails(
     facts.put("Workload", rate.formatSummary());
     facts.put("Coverage", coverage.formatSummary());
     facts.putAll(TransactionFacts.describeCounts(workload, clusters.size() > 1));
+    if (!listUntested().isEmpty()) {
+      facts.put("Untested", FaultCoverage.formatSubjects(listUntested()));
+    }
     facts.put("Final sweep", sweepDescription);
     facts.put(
         "Health",

@@ -27,8 +27,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletionException;
@@ -67,17 +69,23 @@ public record Doctor(
   }
 
   private static List<Finding> examineNodeFaults() {
-    List<Finding> findings = new ArrayList<>();
+    Map<String, StringJoiner> kindsByProblem = new LinkedHashMap<>();
     StringJoiner availableKinds = new StringJoiner(", ");
     for (FaultType type : FaultTypes.BUILT_IN) {
       if (type instanceof NodeFaultType) {
         type.findMissingRequirement()
             .ifPresentOrElse(
-                reason -> findings.add(new Finding(WARNING, type.getName(), reason)),
+                reason ->
+                    kindsByProblem
+                        .computeIfAbsent(reason, _ -> new StringJoiner(", "))
+                        .add(type.getName()),
                 () -> availableKinds.add(type.getName()));
       }
     }
-    findings.addFirst(new Finding(Finding.Severity.OK, "node faults", availableKinds.toString()));
+    List<Finding> findings = new ArrayList<>();
+    findings.add(new Finding(Finding.Severity.OK, "node faults", availableKinds.toString()));
+    kindsByProblem.forEach(
+        (problem, kinds) -> findings.add(new Finding(WARNING, kinds.toString(), problem)));
     return findings;
   }
 

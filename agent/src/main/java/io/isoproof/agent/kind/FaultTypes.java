@@ -15,7 +15,17 @@ public final class FaultTypes {
   public static final FaultType POWER_LOSS = new PowerLossFault();
 
   public static final List<FaultType> BUILT_IN =
-      List.of(CRASH, RESTART, PAUSE, PARTITION, PACKET_LOSS, CLOCK_OFFSET, POWER_LOSS);
+      List.of(
+          CRASH,
+          RESTART,
+          PAUSE,
+          PARTITION,
+          PACKET_LOSS,
+          CLOCK_OFFSET,
+          POWER_LOSS,
+          new DiskStallFault(),
+          new DiskFullFault(),
+          new DiskErrorFault());
 
   private FaultTypes() {}
 

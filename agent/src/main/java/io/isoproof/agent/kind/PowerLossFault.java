@@ -22,7 +22,8 @@ final class PowerLossFault extends VolumeFault {
     if (isNodeAlive(context)) {
       throw new IOException("it is starting");
     }
-    return evidence + ", and " + getVolume(context).discardUnsyncedWrites();
+    getVolume(context).discardUnsyncedWrites();
+    return evidence + ", and its volume lost an unsynced file";
   }
 
   @Override

@@ -75,6 +75,17 @@ public final class LogFollower {
     logs.readBeforeStart(POLL_TIMEOUT);
   }
 
+  /** Reads the new lines of {@code node} now. */
+  public void readNode(String node) {
+    Optional.ofNullable(logsByNode.get(node)).ifPresent(logs -> logs.readLogs(POLL_TIMEOUT, false));
+  }
+
+  /** Applies to the lines that are read from now on, until the agent restarts. */
+  public void setCrashPatternsIgnored(String node, boolean ignored) {
+    Optional.ofNullable(logsByNode.get(node))
+        .ifPresent(logs -> logs.setCrashPatternsIgnored(ignored));
+  }
+
   /** Closes the logs of {@code node}, whose file system fails, until {@link #resumeNode}. */
   public void suspendNode(String node) {
     Optional.ofNullable(logsByNode.get(node)).ifPresent(logs -> logs.suspendReading(POLL_TIMEOUT));

@@ -75,6 +75,7 @@ final class NodeLogs {
   private @Nullable String gap;
   private boolean closed;
   private volatile boolean suspended;
+  private volatile boolean crashPatternsIgnored;
 
   /** Continues from {@code stateFile}, if it exists. */
   NodeLogs(
@@ -204,6 +205,19 @@ final class NodeLogs {
     }
   }
 
+  /** The cursors are stored, so that a restarted agent does not search ignored lines again. */
+  void setCrashPatternsIgnored(boolean ignored) {
+    lock.lock();
+    try {
+      if (crashPatternsIgnored && !ignored) {
+        storeState();
+      }
+      crashPatternsIgnored = ignored;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   void resumeReading() {
     suspended = false;
   }
@@ -275,6 +289,9 @@ final class NodeLogs {
     String fileName = file.getName();
     for (int index = searches.size() - 1; index >= 0; index--) {
       Search search = searches.get(index);
+      if (search.crash() && crashPatternsIgnored) {
+        continue;
+      }
       try {
         Optional<String> excerpt = search.matcher().findExcerpt(segment, isLogComplete);
         if (excerpt.isPresent() && !isRewrittenLine(file, segment, isLogComplete)) {

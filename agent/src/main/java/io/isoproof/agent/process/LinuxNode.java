@@ -1,5 +1,6 @@
 package io.isoproof.agent.process;
 
+import io.isoproof.agent.log.LogFollower;
 import io.isoproof.agent.monitor.ExitFile;
 import io.isoproof.agent.monitor.ExitFile.Exit;
 import io.isoproof.agent.monitor.ExitFile.Field;
@@ -33,6 +34,7 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
 
   private final ExitFile exitFile;
   private final PortOwners portOwners;
+  private final LogFollower logFollower;
   private final @Nullable NodeVolume volume;
   private volatile @Nullable NodeTree tree;
 
@@ -47,8 +49,10 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   /** Null until this agent incarnation has asked the plugin for it. */
   private @Nullable List<String> stopCommand;
 
-  LinuxNode(Context context, int port, @Nullable NodeVolume volume) throws IOException {
+  LinuxNode(Context context, int port, LogFollower logFollower, @Nullable NodeVolume volume)
+      throws IOException {
     super(context);
+    this.logFollower = logFollower;
     this.volume = volume;
     exitFile = new ExitFile(context.recordFile().resolveSibling(name + EXIT_FILE_SUFFIX));
     portOwners = new PortOwners(port);
@@ -246,8 +250,8 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
 
   @Override
   public void markReady() throws IOException {
-    if (volume != null && !hasRunDirectory()) {
-      volume.syncFiles(); // Initialization commands do not sync what they write.
+    if (!hasRunDirectory()) {
+      syncVolume(); // Initialization commands do not sync what they write.
     }
     resolveIdentityDirectory().assignToRun();
   }
@@ -268,6 +272,40 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   @Override
   public NodeVolume getVolume() throws IOException {
     return volume == null ? super.getVolume() : volume;
+  }
+
+  @Override
+  public void syncVolume() throws IOException {
+    if (volume != null) {
+      volume.syncFiles();
+    }
+  }
+
+  @Override
+  public boolean hasFullVolume() {
+    return volume != null && volume.isAlmostFull();
+  }
+
+  @Override
+  public void readLogs() {
+    logFollower.readNode(name);
+  }
+
+  @Override
+  public void setCrashReportsIgnored(boolean ignored) {
+    logFollower.setCrashPatternsIgnored(name, ignored);
+  }
+
+  @Override
+  public int killProcess(Runnable onSignalled) throws IOException {
+    try {
+      if (volume != null) {
+        volume.thawVolume();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot thaw the volume of {}: {}", name, e.getMessage());
+    }
+    return super.killProcess(onSignalled);
   }
 
   @Override
@@ -294,6 +332,13 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   @Override
   public StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested)
       throws IOException {
+    try {
+      if (volume != null) {
+        volume.removeAnyImpairment(); // A stop is judged, so it gets a working disk.
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot repair the volume of {}: {}", name, e.getMessage());
+    }
     ProcessInstance instance = getInstance();
     boolean isChildOfMonitor =
         instance

@@ -177,7 +177,8 @@ public final class LinuxProcesses {
     if (node == null) {
       return new HarnessProcess(context, lineConsumer);
     }
-    LinuxNode process = new LinuxNode(context, node.port(), volumes.findVolume(name).orElse(null));
+    LinuxNode process =
+        new LinuxNode(context, node.port(), logFollower, volumes.findVolume(name).orElse(null));
     network.registerNode(node, process);
     return process;
   }

@@ -20,6 +20,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,7 +66,10 @@ final class NodePlanner {
     NodeLauncher launcher = settings.createLauncher(name);
     Path directory = runDirectory.resolveNode(name);
     NodeUser user = NodeUser.selectUser(launcher, configuration);
-    List<String> prefix = Commands.concatenate(network.prepareNode(node), user.commandPrefix());
+    List<String> prefix =
+        Stream.of(createIpcPrefix(), network.prepareNode(node), user.commandPrefix())
+            .flatMap(List::stream)
+            .toList();
     logFiles.recordSecrets(name);
     logFollower.prepareStart(name, firstStart);
     if (firstStart) {
@@ -113,6 +117,16 @@ final class NodePlanner {
         prependArguments(addClockPrefix(name, prefix), command),
         stopSignal,
         launcher.isSupervisor());
+  }
+
+  /**
+   * All volumes have the same inode numbers, from which programs such as PostgreSQL derive the keys
+   * of their System V shared memory. So each start on a volume gets an IPC namespace.
+   */
+  private List<String> createIpcPrefix() {
+    return settings.getPublicAssignment().volumeBytes() > 0
+        ? List.of("unshare", "--ipc")
+        : List.of();
   }
 
   private static Signal parseStopSignal(String name) throws IOException {

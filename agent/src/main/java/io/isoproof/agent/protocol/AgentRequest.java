@@ -184,6 +184,9 @@ public sealed interface AgentRequest<R> extends Request<R> {
    */
   record MarkReady(String name, long pid) implements RunRequest<Void> {}
 
+  /** Makes all that has been written to the volume of node {@code name} durable. */
+  record SyncVolume(String name) implements RunRequest<Void> {}
+
   /** Removes an entry that the run log holds from the journal of process {@code name}. */
   record AcknowledgeEvent(String name, long eventId) implements RunRequest<Void> {}
 

@@ -216,6 +216,10 @@ final class ActiveRun {
         supervisor.getProcess(name).markReady(pid);
         yield null;
       }
+      case AgentRequest.SyncVolume(var name) -> {
+        supervisor.getProcess(name).getControl().syncVolume();
+        yield null;
+      }
       case AgentRequest.AcknowledgeEvent(var name, long eventId) -> {
         supervisor.getProcess(name).acknowledgeEvent(eventId);
         yield null;

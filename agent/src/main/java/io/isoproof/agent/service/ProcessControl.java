@@ -105,6 +105,20 @@ public interface ProcessControl {
     throw new IOException("it has no volume");
   }
 
+  /** Makes all that has been written to the node's volume durable, if it has one. */
+  default void syncVolume() throws IOException {}
+
+  /** Returns whether the node's own files have left little space on its volume. */
+  default boolean hasFullVolume() {
+    return false;
+  }
+
+  /** Searches the lines that the node has logged so far. */
+  default void readLogs() {}
+
+  /** Sets whether the lines that are searched from now on can report a crash. */
+  default void setCrashReportsIgnored(boolean ignored) {}
+
   /** Returns whether the exited node was killed together with the harness, as in a reboot. */
   boolean hasDiedWithMachine() throws IOException;
 

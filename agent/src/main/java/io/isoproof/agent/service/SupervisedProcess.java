@@ -81,6 +81,7 @@ final class SupervisedProcess {
    */
   synchronized void adoptProcess(ProcessRecord recovered, boolean wasKilled) throws IOException {
     current = recovered;
+    control.setCrashReportsIgnored(!recovered.exitFaultIds().isEmpty());
     if (startInterrupted) {
       return;
     }
@@ -401,6 +402,16 @@ final class SupervisedProcess {
           process.withFault(process.exitFaultIds().getFirst(), State.DOWN), Kind.HELD, exitCode);
       return;
     }
+    if (hasBeenReady(process) && control.hasFullVolume()) {
+      ProcessRecord stopped =
+          addEvent(process.withState(State.STOPPED), Kind.STOPPED, "filled its volume");
+      updateRecord(
+          addEvent(
+              stopped,
+              Kind.STOP_UNOBSERVED,
+              "exited when its volume was full: raise database.volume-size"));
+      return;
+    }
     hasUndeclaredDaemon =
         process.describesNode() && !hasBeenReady(process) && hasSucceeded && survivorCount > 0;
     recordExit(process.withState(State.EXITED), classifyExit(process), exitCode);
@@ -476,8 +487,10 @@ final class SupervisedProcess {
   /** Makes each exit until the heal of {@code faultId} an effect of that fault. */
   synchronized String allowExits(long faultId) throws IOException {
     ProcessRecord updated = requireFaultTarget().withExitsAllowed(faultId);
+    control.readLogs();
     control.writeRecord(updated);
     publishRecord(updated);
+    control.setCrashReportsIgnored(true);
     return "may exit";
   }
 
@@ -553,7 +566,10 @@ final class SupervisedProcess {
     }
     if (getRecord().exitFaultIds().contains(faultId)) {
       detectExit();
-      updateRecord(getRecord().withoutExitsAllowed(faultId));
+      ProcessRecord updated = getRecord().withoutExitsAllowed(faultId);
+      control.readLogs();
+      control.setCrashReportsIgnored(!updated.exitFaultIds().isEmpty());
+      updateRecord(updated);
     }
     ProcessRecord process = getRecord();
     if (!process.faultIds().contains(faultId)) {

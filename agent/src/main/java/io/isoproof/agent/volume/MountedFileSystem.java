@@ -21,6 +21,7 @@ final class MountedFileSystem implements Closeable {
   private static final long FITRIM = 0xC0185879L;
   private static final long EXT4_IOC_SHUTDOWN = 0x8004587DL;
   private static final int EXT4_GOING_FLAGS_NOLOGFLUSH = 2;
+  private static final String CANARY_NAME = ".isoproof-canary";
 
   private final NativeFile root;
   private final LoopDevice device;
@@ -51,6 +52,24 @@ final class MountedFileSystem implements Closeable {
     return device;
   }
 
+  Path resolveFile(String name) {
+    return root.path().resolve(name);
+  }
+
+  /** Writes a small file without syncing it, and returns its path. */
+  Path writeCanary() throws IOException {
+    return Files.writeString(resolveFile(CANARY_NAME), CANARY_NAME);
+  }
+
+  boolean hasCanary() throws IOException {
+    Path canary = resolveFile(CANARY_NAME);
+    return Files.exists(canary) && Files.readString(canary).equals(CANARY_NAME);
+  }
+
+  void deleteCanary() throws IOException {
+    Files.deleteIfExists(resolveFile(CANARY_NAME));
+  }
+
   long measureFreeBytes() {
     return root.resolveOpenFile().toFile().getUsableSpace();
   }
@@ -62,6 +81,17 @@ final class MountedFileSystem implements Closeable {
   /** Flushes the file system, and blocks every later write. */
   void freezeWrites() throws IOException {
     root.sendRequest("freeze", FIFREEZE, 0);
+  }
+
+  /** Returns false if the file system is already frozen. */
+  boolean tryFreezeWrites() throws IOException {
+    try {
+      freezeWrites();
+      return true;
+    } catch (ErrnoException e) {
+      e.rethrowUnless(CLibrary.EBUSY);
+      return false;
+    }
   }
 
   /** Returns whether the file system was frozen. */

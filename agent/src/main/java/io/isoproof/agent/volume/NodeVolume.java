@@ -6,17 +6,32 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The volume that holds one node's directory. Every method works after any interruption of another,
- * also in a later agent or after a reboot. Thread-safe.
+ * also in a later agent or after a reboot. It has at most one impairment. Thread-safe.
  */
 public final class NodeVolume {
+  private interface Action {
+    void runAction() throws IOException;
+  }
+
+  private interface FileSystemAction {
+    void runAction(MountedFileSystem fileSystem) throws IOException;
+  }
+
+  private interface FileSystemTest {
+    boolean testFileSystem(MountedFileSystem fileSystem) throws IOException;
+  }
+
+  private record ActiveFault(long id, Impairment impairment) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeVolume.class);
-  private static final String CANARY_NAME = ".isoproof-canary";
-  private static final String CANARY_TEXT = "unsynced";
 
   /** A volume with a smaller part free is almost full. */
   private static final int RESERVE_DIVISOR = 10;
@@ -24,12 +39,51 @@ public final class NodeVolume {
   private final VolumeImage image;
   private final long byteCount;
   private final VolumeOwner owner;
+  private final Lock lock = new ReentrantLock();
+
+  /** Null in a later agent, which heals all faults. */
+  private volatile @Nullable ActiveFault activeFault;
 
   /** Has no effect on the machine. {@code byteCount} is the size of a new {@code imageFile}. */
   public NodeVolume(Path imageFile, Path mountPoint, long byteCount, VolumeOwner owner) {
     image = new VolumeImage(imageFile, mountPoint);
     this.byteCount = byteCount;
     this.owner = owner;
+  }
+
+  private void runLocked(Action action) throws IOException {
+    lock.lock();
+    try {
+      action.runAction();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Mounts the volume if needed, and runs {@code action}. Does nothing without an image. */
+  private void useFileSystem(FileSystemAction action) throws IOException {
+    runLocked(
+        () -> {
+          if (exists()) {
+            try (MountedFileSystem fileSystem = image.openFileSystem()) {
+              action.runAction(fileSystem);
+            }
+          }
+        });
+  }
+
+  /** Returns false if the volume is busy, is not mounted, or cannot be examined. */
+  private boolean testWithoutWaiting(FileSystemTest test) {
+    if (!lock.tryLock()) {
+      return false;
+    }
+    try (MountedFileSystem fileSystem = image.findFileSystem().orElse(null)) {
+      return fileSystem != null && test.testFileSystem(fileSystem);
+    } catch (IOException _) {
+      return false;
+    } finally {
+      lock.unlock();
+    }
   }
 
   public boolean exists() {
@@ -42,10 +96,8 @@ public final class NodeVolume {
   }
 
   /** Makes the files of an existing volume visible to this process. The node may be running. */
-  public synchronized void mountVolume() throws IOException {
-    if (exists()) {
-      image.openFileSystem().close();
-    }
+  public void mountVolume() throws IOException {
+    useFileSystem(_ -> {});
   }
 
   /**
@@ -53,69 +105,82 @@ public final class NodeVolume {
    *
    * @param firstStart whether an existing volume is replaced with an empty one
    */
-  public synchronized void prepareStart(boolean firstStart) throws IOException {
-    if (firstStart || !exists()) {
-      releaseVolume(true);
-      image.createImage(byteCount);
-    }
-    image.reserveSpace();
-    restoreVolume();
+  public void prepareStart(boolean firstStart) throws IOException {
+    runLocked(
+        () -> {
+          if (firstStart || !exists()) {
+            releaseVolume(true);
+            image.createImage(byteCount);
+          }
+          image.reserveSpace();
+          restoreVolume();
+        });
   }
 
-  /** Mounts the volume again if it has failed or is not mounted. The node must be down. */
-  public synchronized void restoreVolume() throws IOException {
-    if (!exists()) {
-      return;
+  /** Removes any impairment, and mounts the volume again if needed. The node must be down. */
+  public void restoreVolume() throws IOException {
+    runLocked(
+        () -> {
+          if (hasFailed()) {
+            owner.suspendLogs();
+            useFileSystem(MountedFileSystem::shutDown);
+            image.unmountImage();
+          }
+          removeAnyImpairment();
+          useFileSystem(MountedFileSystem::deleteCanary);
+          owner.resumeLogs();
+        });
+  }
+
+  /** Returns whether the mounted device fails every read and write. */
+  public boolean hasFailed() throws IOException {
+    try (MountedFileSystem fileSystem = image.findFileSystem().orElse(null)) {
+      return fileSystem != null && Impairment.FAILING.isPresentOn(fileSystem);
     }
-    boolean hasFailed;
-    try (MountedFileSystem fileSystem = image.openFileSystem()) {
-      hasFailed = fileSystem.getDevice().isFenced();
-      if (hasFailed) {
-        owner.suspendLogs();
-        fileSystem.shutDown();
-      }
-    }
-    if (hasFailed) {
-      image.unmountImage();
-      mountVolume();
-    }
-    Files.deleteIfExists(image.mountPoint().resolve(CANARY_NAME));
-    owner.resumeLogs();
   }
 
   /** Makes everything that has been written to the volume durable. */
-  public synchronized void syncFiles() throws IOException {
-    try (MountedFileSystem fileSystem = image.openFileSystem()) {
-      fileSystem.syncFiles();
-    }
+  public void syncFiles() throws IOException {
+    useFileSystem(MountedFileSystem::syncFiles);
   }
 
   /**
-   * Discards what the node has not synced, deletes its volatile files, and returns the evidence.
-   * The node must be down.
+   * Discards what the node has not synced, and deletes its volatile files. The node must be down.
+   *
+   * @throws IOException also if an unsynced file survives
    */
-  public synchronized String discardUnsyncedWrites() throws IOException {
-    restoreVolume();
-    Path canary = image.mountPoint().resolve(CANARY_NAME);
-    try (MountedFileSystem fileSystem = image.openFileSystem()) {
-      preserveLogs();
-      Files.writeString(canary, CANARY_TEXT);
-      // The fence comes first, because a later agent can tell it from a working device.
-      fileSystem.getDevice().fenceDevice();
-      fileSystem.shutDown();
+  public void discardUnsyncedWrites() throws IOException {
+    runLocked(
+        () -> {
+          requireImage();
+          restoreVolume();
+          preserveLogs();
+          useFileSystem(
+              fileSystem -> {
+                fileSystem.writeCanary();
+                // A later agent recognizes a fenced device, but not a file system that is shut
+                // down.
+                fileSystem.getDevice().fenceDevice();
+                fileSystem.shutDown();
+              });
+          image.unmountImage();
+          useFileSystem(
+              fileSystem -> {
+                if (fileSystem.hasCanary()) {
+                  throw new IOException("another program synced its volume at the same time");
+                }
+              });
+          restoreVolume();
+          for (Path file : owner.listVolatileFiles()) {
+            Files.deleteIfExists(file);
+          }
+        });
+  }
+
+  private void requireImage() throws IOException {
+    if (!exists()) {
+      throw new IOException(image.file() + " does not exist");
     }
-    image.unmountImage();
-    mountVolume();
-    boolean hasCanarySurvived =
-        Files.exists(canary) && Files.readString(canary).equals(CANARY_TEXT);
-    restoreVolume();
-    if (hasCanarySurvived) {
-      throw new IOException("an unsynced file survived, because another program synced the volume");
-    }
-    for (Path file : owner.listVolatileFiles()) {
-      Files.deleteIfExists(file);
-    }
-    return "its volume lost an unsynced file";
   }
 
   /** Syncs and closes the logs, which are evidence. Other files' dirty pages stay unwritten. */
@@ -128,19 +193,81 @@ public final class NodeVolume {
     owner.suspendLogs();
   }
 
-  /** Returns whether the node's own files leave little space. Never waits for another method. */
-  public boolean isAlmostFull() {
-    try {
-      Optional<MountedFileSystem> mounted = image.findFileSystem();
-      if (mounted.isEmpty()) {
-        return false;
-      }
-      try (MountedFileSystem fileSystem = mounted.get()) {
-        return fileSystem.measureFreeBytes() < byteCount / RESERVE_DIVISOR;
-      }
-    } catch (IOException _) {
-      return false; // The volume has failed.
+  /** Fails if another fault has an impairment on this volume. */
+  public void impairVolume(long faultId, Impairment impairment) throws IOException {
+    requireImage();
+    useFileSystem(
+        fileSystem -> {
+          if (activeFault != null || hasFailed()) {
+            throw new IOException("its volume has another disk fault");
+          }
+          activeFault = new ActiveFault(faultId, impairment);
+          if (impairment == Impairment.FAILING) {
+            preserveLogs();
+          }
+          impairment.applyTo(fileSystem);
+        });
+  }
+
+  public boolean isImpairedByOtherFault(long faultId) {
+    ActiveFault fault = activeFault;
+    return fault != null && fault.id() != faultId;
+  }
+
+  /** Returns what has ended the impairment of {@code faultId}, if that is certain. Never waits. */
+  public Optional<String> findEndOfImpairment(long faultId) {
+    Path node = image.mountPoint().getFileName();
+    if (activeFault == null || isImpairedByOtherFault(faultId)) {
+      return Optional.of(node + " was killed, stopped or started");
     }
+    return testWithoutWaiting(
+            fileSystem -> {
+              ActiveFault fault = activeFault;
+              return fault != null && !fault.impairment().isPresentOn(fileSystem);
+            })
+        ? Optional.of("another program repaired the volume of " + node)
+        : Optional.empty();
+  }
+
+  /** Removes a freeze or a lack of space, unless it is another fault's. */
+  public void removeImpairment(long faultId) throws IOException {
+    runLocked(
+        () -> {
+          if (!isImpairedByOtherFault(faultId)) {
+            removeAnyImpairment();
+          }
+        });
+  }
+
+  /** Removes a freeze or a lack of space. A failed device stays. */
+  public void removeAnyImpairment() throws IOException {
+    runLocked(
+        () -> {
+          useFileSystem(Impairment::removeFrom);
+          if (!hasFailed()) {
+            activeFault = null;
+            owner.resumeLogs();
+          }
+        });
+  }
+
+  /** Removes a freeze, under which not even SIGKILL ends a process that writes. */
+  public void thawVolume() throws IOException {
+    useFileSystem(
+        fileSystem -> {
+          if (fileSystem.thawWrites()) {
+            activeFault = null;
+          }
+        });
+  }
+
+  /** Returns whether the node's own files leave little space. Never waits. */
+  public boolean isAlmostFull() {
+    return testWithoutWaiting(
+        fileSystem ->
+            fileSystem.measureFreeBytes() < byteCount / RESERVE_DIVISOR
+                && !Impairment.FULL.isPresentOn(fileSystem)
+                && !Impairment.FAILING.isPresentOn(fileSystem));
   }
 
   /**
@@ -148,23 +275,30 @@ public final class NodeVolume {
    *
    * @param deleteData whether the image is deleted. Otherwise it only gives up its free space.
    */
-  public synchronized void releaseVolume(boolean deleteData) throws IOException {
-    if (image.isAttached()) {
+  public void releaseVolume(boolean deleteData) throws IOException {
+    runLocked(
+        () -> {
+          if (image.isAttached()) {
+            prepareRelease(deleteData);
+          }
+          image.unmountImage();
+          image.awaitDetachment();
+          if (deleteData) {
+            DurableFiles.deleteRecursively(getImageDirectory());
+          }
+        });
+  }
+
+  private void prepareRelease(boolean deleteData) {
+    try {
       // A frozen file system without a mount can be thawed only through a new one.
-      try (MountedFileSystem fileSystem = image.openFileSystem()) {
-        fileSystem.thawWrites();
-        if (!deleteData) {
-          fileSystem.syncFiles();
-          fileSystem.trimFreeSpace();
-        }
-      } catch (IOException e) {
-        LOGGER.warn("Cannot sync and trim {}: {}", image.file(), e.getMessage());
+      restoreVolume();
+      if (!deleteData) {
+        syncFiles();
+        useFileSystem(MountedFileSystem::trimFreeSpace);
       }
-    }
-    image.unmountImage();
-    image.awaitDetachment();
-    if (deleteData) {
-      DurableFiles.deleteRecursively(getImageDirectory());
+    } catch (IOException e) {
+      LOGGER.warn("Cannot sync and trim {}: {}", image.file(), e.getMessage());
     }
   }
 }

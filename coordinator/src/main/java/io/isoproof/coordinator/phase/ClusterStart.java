@@ -9,7 +9,9 @@ import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.Supervisors;
 import io.isoproof.run.placement.Placement.Location;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -26,6 +28,7 @@ final class ClusterStart {
   private enum Step {
     READINESS,
     SET_UP,
+    SYNC,
     WORKERS,
     ENDED
   }
@@ -35,10 +38,12 @@ final class ClusterStart {
   private final int clusterIndex;
   private final List<String> nodeNames;
   private final List<CompletableFuture<Boolean>> setUpCalls = new ArrayList<>();
+  private final Map<String, CompletableFuture<Void>> syncCallsByNode = new HashMap<>();
   private Step step = Step.READINESS;
   private long stepStartMillis;
   private final long startMillis;
   private long nextSetUpMillis = Long.MIN_VALUE;
+  private long nextSyncMillis = Long.MIN_VALUE;
   private int setUpNodeCount;
   private @Nullable Throwable lastSetUpError;
   private boolean misconfigured;
@@ -85,6 +90,8 @@ final class ClusterStart {
     } else if (step == Step.READINESS && pollUnreadyNodes().isEmpty()) {
       enterStep(Step.SET_UP);
     } else if (step == Step.SET_UP && pollSetUp()) {
+      enterStep(context.database().getAssignment().volumeBytes() > 0 ? Step.SYNC : Step.WORKERS);
+    } else if (step == Step.SYNC && pollVolumeSyncs()) {
       enterStep(Step.WORKERS);
     } else if (step == Step.WORKERS && supervisors.workers().hasResponsiveMajority(clusterIndex)) {
       enterStep(Step.ENDED);
@@ -104,6 +111,7 @@ final class ClusterStart {
               "the database set-up did not finish (last error: %s)"
                   .formatted(
                       lastSetUpError == null ? "none" : EventLoop.describeError(lastSetUpError)));
+      case SYNC -> failStart("its nodes' volumes were not synced");
       case WORKERS -> failStart("most of its worker processes did not start");
       case ENDED -> {}
     }
@@ -189,6 +197,27 @@ final class ClusterStart {
                 session.sendRequest(
                     new AgentRequest.SetUpCluster(
                         clusterIndex, context.getConfiguration().database().requiresOnePrimary())));
+  }
+
+  /** A power loss must not undo the set-up: a database without its tables proves nothing. */
+  private boolean pollVolumeSyncs() {
+    syncCallsByNode.values().removeIf(call -> call.state() == Future.State.FAILED);
+    List<String> requiredNodes = listRequiredNodes();
+    if (context.getClockMillis() >= nextSyncMillis) {
+      nextSyncMillis = context.getClockMillis() + SET_UP_RETRY_MILLIS;
+      for (Location node : context.listNodeLocations(clusterIndex)) {
+        context
+            .fleet()
+            .findReadyAgent(node.agent())
+            .ifPresent(
+                agent ->
+                    syncCallsByNode.computeIfAbsent(
+                        node.name(), name -> agent.sendRequest(new AgentRequest.SyncVolume(name))));
+      }
+    }
+    return requiredNodes.stream()
+        .map(syncCallsByNode::get)
+        .allMatch(call -> call != null && call.state() == Future.State.SUCCESS);
   }
 
   /** A plugin reports a mistake such as a wrong password as an {@link IllegalArgumentException}. */

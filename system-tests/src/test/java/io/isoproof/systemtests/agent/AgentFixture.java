@@ -13,6 +13,7 @@ import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
+import io.isoproof.agent.protocol.CustomFaults;
 import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessEvent.Kind;
 import io.isoproof.agent.protocol.ProcessStatus;
@@ -68,6 +69,7 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
   private Process agent;
   private Connection connection;
   private RunAssignment run;
+  private long volumeBytes;
 
   AgentFixture(Environment environment, Path directory, Map<String, Object> extraSettings)
       throws Exception {
@@ -170,6 +172,11 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
     var _ = connection.sendRequest(request, TIMEOUT);
   }
 
+  /** Gives the nodes of later runs volumes. */
+  void setVolumeBytes(long volumeBytes) {
+    this.volumeBytes = volumeBytes;
+  }
+
   void openRun(String runId, int nodeCount, Map<String, String> options) throws IOException {
     AgentDescription description = call(new AgentRequest.Describe());
     List<Node> nodes =
@@ -181,7 +188,12 @@ final class AgentFixture implements ConnectionHandler, AutoCloseable {
             "probe",
             new Cluster(runId, nodes, options),
             List.of(description.host() + ":" + description.firstPort()),
-            true);
+            true,
+            List.of(Map.of()),
+            List.of(),
+            List.of(),
+            volumeBytes,
+            CustomFaults.NONE);
     call(new AgentRequest.OpenRun(assignment, 1));
     run = assignment;
   }

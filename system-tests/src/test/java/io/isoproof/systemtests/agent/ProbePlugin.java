@@ -40,6 +40,7 @@ public final class ProbePlugin implements DatabasePlugin {
             "A shell command, in which SERVER stands for the program",
             "test ! -e corrupt && exec SERVER"),
         PluginOption.ofChoice("stop-seconds", "The stop timeout", "20", "1"),
+        PluginOption.ofText("crash-pattern", "Matches a crash report", null),
         PluginOption.ofSecret("password", "Passed on the command line"),
         PluginOption.ofChoice(
             "style", "How the node runs", "foreground", "service", "scripted", "unprivileged"),
@@ -51,6 +52,11 @@ public final class ProbePlugin implements DatabasePlugin {
   @Override
   public Duration getStopTimeout(Map<String, String> options) {
     return Duration.ofSeconds(Long.parseLong(options.getOrDefault("stop-seconds", "20")));
+  }
+
+  @Override
+  public List<String> getCrashLogPatterns(Map<String, String> options) {
+    return options.containsKey("crash-pattern") ? List.of(options.get("crash-pattern")) : List.of();
   }
 
   @Override

@@ -1,0 +1,23 @@
+package io.isoproof.agent.kind;
+
+import io.isoproof.api.FaultContext;
+import io.isoproof.api.FaultEffect;
+import java.io.IOException;
+import java.util.Optional;
+
+/** A fault on the volume of a node that keeps running. */
+abstract class ImpairmentFault extends VolumeFault {
+  @Override
+  public final FaultEffect getEffect() {
+    return FaultEffect.IMPAIRS_NODE;
+  }
+
+  @Override
+  public final Optional<String> findLostEffect(FaultContext context) {
+    try {
+      return getVolume(context).findEndOfImpairment(context.getFaultId());
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}
