@@ -112,6 +112,7 @@ final class CheckPipeline implements AutoCloseable {
         () ->
             new ExampleProver(
                 inference.getFindings(),
+                cycleCounter,
                 new WindowSearch(graph, timelines, search, pool, origins, tuning.visitsPerPage()),
                 new ProofFactory(
                     history,

@@ -6,6 +6,7 @@ import io.isoproof.checker.graph.ClusterMap;
 import io.isoproof.checker.inference.finding.Finding;
 import io.isoproof.checker.inference.finding.FindingSampler;
 import io.isoproof.checker.search.CycleCandidate;
+import io.isoproof.checker.search.CycleCounter;
 import io.isoproof.checker.search.WindowSearch;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  */
 record ExampleProver(
     FindingSampler findings,
+    CycleCounter counter,
     WindowSearch search,
     ProofFactory factory,
     TransactionOrigins origins,
@@ -53,9 +55,18 @@ record ExampleProver(
             .toList());
   }
 
+  /** The counts have every pair, however far apart. Only a search finds longer cycles. */
   private Optional<CycleCandidate> findCycle(AnomalyType type, ExampleWindow window) {
+    return selectCycle(counter.findPairs(type, window.startSecond(), window.endSecond()), window)
+        .or(
+            () ->
+                selectCycle(
+                    search.findCycles(type, window.startSecond(), window.endSecond()), window));
+  }
+
+  private Optional<CycleCandidate> selectCycle(List<CycleCandidate> cycles, ExampleWindow window) {
     return selectMedian(
-        search.findCycles(type, window.startSecond(), window.endSecond()).stream()
+        cycles.stream()
             .filter(
                 cycle -> clusters.findCluster(cycle.ranks().getLong(0)) == window.clusterIndex())
             .filter(

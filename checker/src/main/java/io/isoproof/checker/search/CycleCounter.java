@@ -14,9 +14,12 @@ import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.Timing;
 import io.isoproof.proof.AnomalyType;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,6 +30,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * work during the run. The pipeline's thread owns an instance.
  */
 public final class CycleCounter {
+  private static final int MAX_RECOUNTED_PAGE_COUNT = 4;
+
   /**
    * A page to count.
    *
@@ -40,7 +45,8 @@ public final class CycleCounter {
       SearchFootprint footprint,
       Extent histograms,
       Map<AnomalyType, Long> totals,
-      boolean hasOmittedEdges) {}
+      boolean hasOmittedEdges,
+      LongSummaryStatistics pairWriters) {}
 
   private final DependencyGraph graph;
   private final TimelineUnion timelines;
@@ -136,6 +142,56 @@ public final class CycleCounter {
     }
   }
 
+  /**
+   * Returns some counted pairs of {@code type} whose write is in {@code [startSecond, endSecond)}.
+   * It recounts only the few pages whose writes are nearest to that period.
+   */
+  public List<CycleCandidate> findPairs(AnomalyType type, long startSecond, long endSecond) {
+    List<Query> queries =
+        countsByPage.values().stream()
+            .filter(
+                counts -> counts.totals().containsKey(type) && counts.pairWriters().getCount() > 0)
+            .filter(
+                counts ->
+                    origins.getSecond(counts.pairWriters().getMin()) < endSecond
+                        && origins.getSecond(counts.pairWriters().getMax()) >= startSecond)
+            .sorted(
+                Comparator.comparingLong(
+                        (PageCounts counts) ->
+                            counts.pairWriters().getMax() - counts.pairWriters().getMin())
+                    .thenComparingInt(counts -> counts.query().pageIndex()))
+            .limit(MAX_RECOUNTED_PAGE_COUNT)
+            .map(PageCounts::query)
+            .toList();
+    return pool
+        .mapInputs(
+            queries,
+            (worker, query) -> {
+              List<CycleCandidate> pairs = new ArrayList<>();
+              SearchFootprint footprint =
+                  new SearchFootprint(timeline, query.firstOverlappingPage(), query.pageIndex());
+              DirectEdges edges =
+                  new DirectEdges(graph, timeline, usesRealtime, footprint, new AtomicBoolean());
+              pairCounters
+                  .get(worker)
+                  .countPage(
+                      query.pageIndex(),
+                      edges,
+                      (category, source, target, writer) -> {
+                        long second = origins.getSecond(writer);
+                        if (category.type() == type
+                            && startSecond <= second
+                            && second < endSecond) {
+                          pairs.add(new CycleCandidate(type, LongList.of(source, target)));
+                        }
+                      });
+              return pairs;
+            })
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
   private PageCounts countPage(int workerIndex, Query query, PageVersions versions) {
     SearchFootprint footprint =
         new SearchFootprint(timeline, query.firstOverlappingPage(), query.pageIndex());
@@ -143,7 +199,18 @@ public final class CycleCounter {
         new DirectEdges(graph, timeline, usesRealtime, footprint, new AtomicBoolean());
     AnomalyHistograms histograms = new AnomalyHistograms(origins);
     SparseRankSet countedRanks = new SparseRankSet();
-    pairCounters.get(workerIndex).countPage(query.pageIndex(), edges, histograms, countedRanks);
+    LongSummaryStatistics pairWriters = new LongSummaryStatistics();
+    pairCounters
+        .get(workerIndex)
+        .countPage(
+            query.pageIndex(),
+            edges,
+            (category, source, target, writer) -> {
+              histograms.addAnomaly(category, writer);
+              countedRanks.add(source);
+              countedRanks.add(target);
+              pairWriters.accept(writer);
+            });
     LongCycleCounter longCounter =
         new LongCycleCounter(timelines, classifier, edges, histograms, countedRanks);
     for (AnomalyType type : query.cyclicTypes()) {
@@ -162,7 +229,8 @@ public final class CycleCounter {
           footprint,
           histograms.storeHistograms(allocator),
           pageTotals,
-          edges.hasOmittedEdges().get());
+          edges.hasOmittedEdges().get(),
+          pairWriters);
     }
   }
 

@@ -1,13 +1,12 @@
 package io.isoproof.checker.search;
 
-import io.isoproof.checker.count.AnomalyHistograms;
+import io.isoproof.checker.count.Category;
 import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.EdgeKind;
 import io.isoproof.checker.graph.EdgeSink;
 import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.RootLevel;
-import io.isoproof.checker.graph.SparseRankSet;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.search.CycleClassifier.Classification;
 import io.isoproof.checker.storage.PackedColumn;
@@ -50,9 +49,12 @@ final class PairCounter {
     intervals = new PageIntervals(graph, timeline);
   }
 
-  /** Adds the pairs to {@code histograms}, and their transactions to {@code countedRanks}. */
-  void countPage(
-      int pageIndex, DirectEdges edges, AnomalyHistograms histograms, SparseRankSet countedRanks) {
+  /** Receives each pair once. {@code writer} is the one of its two ranks at which it counts. */
+  interface PairSink {
+    void acceptPair(Category category, long source, long target, long writer);
+  }
+
+  void countPage(int pageIndex, DirectEdges edges, PairSink sink) {
     GraphPage page = graph.getPage(pageIndex);
     if (edges.usesRealtime()) {
       intervals.unpackPage(pageIndex);
@@ -82,10 +84,7 @@ final class PairCounter {
       kinds |= 1 << candidates.getKind(index);
       if (!candidates.hasNextParallelEdge(index)) {
         long target = page.getBaseVertex() + candidates.getTargetRow(index);
-        if (countPair(source, target, kinds, edges, histograms)) {
-          countedRanks.add(source);
-          countedRanks.add(target);
-        }
+        countPair(source, target, kinds, edges, sink);
         kinds = 0;
       }
     }
@@ -139,14 +138,14 @@ final class PairCounter {
   }
 
   /** {@code storedKinds} are those from {@code source} to {@code target}. */
-  private boolean countPair(
-      long source, long target, int storedKinds, DirectEdges edges, AnomalyHistograms histograms) {
+  private void countPair(
+      long source, long target, int storedKinds, DirectEdges edges, PairSink sink) {
     int storedReverseKinds = reverseKinds[graph.getRow(target)];
     int backwardKinds =
         storedReverseKinds
             | (edges.usesRealtime() && intervals.endsBefore(target, source) ? REALTIME_BIT : 0);
     if (backwardKinds == 0 || (storedReverseKinds != 0 && !edges.ownsPair(target, source))) {
-      return false;
+      return;
     }
     int forwardKinds =
         storedKinds
@@ -157,11 +156,12 @@ final class PairCounter {
             (forwardKinds << KIND_COUNT | backwardKinds) << 1 | (isCertain ? 1 : 0),
             _ -> classifier.classifyCycle(IntList.of(forwardKinds, backwardKinds), isCertain));
     if (classification.isEmpty()) {
-      return false;
+      return;
     }
-    histograms.addAnomaly(
+    sink.acceptPair(
         classification.get().category(),
+        source,
+        target,
         classification.get().selectWriter(index -> index == 0 ? source : target));
-    return true;
   }
 }

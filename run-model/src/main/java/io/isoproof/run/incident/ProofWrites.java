@@ -23,7 +23,7 @@ public final class ProofWrites {
           case Claim.DirtyUpdate claim -> claim.writer();
           case Claim.LostUpdate claim ->
               Math.max(claim.read().transaction(), claim.otherRead().transaction());
-          case Claim.Cycle cycle -> findMissedWriter(cycle).orElseGet(() -> findFirstRank(proof));
+          case Claim.Cycle cycle -> findCycleWriter(cycle).orElseGet(() -> findFirstRank(proof));
           default -> findFirstRank(proof);
         };
     return proof.transactions().stream()
@@ -32,11 +32,21 @@ public final class ProofWrites {
         .orElseThrow();
   }
 
-  private static OptionalLong findMissedWriter(Claim.Cycle cycle) {
-    return cycle.edges().stream()
-        .filter(Edge.ReadWrite.class::isInstance)
-        .mapToLong(Edge::to)
-        .min();
+  /** Returns a writer whose append a read missed, or else the source of another data edge. */
+  private static OptionalLong findCycleWriter(Claim.Cycle cycle) {
+    OptionalLong missedWriter =
+        cycle.edges().stream()
+            .filter(
+                edge -> edge instanceof Edge.ReadWrite || edge instanceof Edge.PredicateReadWrite)
+            .mapToLong(Edge::to)
+            .min();
+    return missedWriter.isPresent()
+        ? missedWriter
+        : cycle.edges().stream()
+            .filter(
+                edge -> !(edge instanceof Edge.RealtimeOrder || edge instanceof Edge.ProcessOrder))
+            .mapToLong(Edge::from)
+            .min();
   }
 
   private static long findFirstRank(Proof proof) {

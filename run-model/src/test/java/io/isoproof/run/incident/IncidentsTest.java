@@ -29,7 +29,8 @@ class IncidentsTest {
       delimiter = '|',
       value = {
         "G1a | :fail | [:append %1$d 1] | [:r %1$d [1]]",
-        "G-single-item | :ok | [:append %1$d 1] [:append %2$d 1] | [:r %1$d []] [:r %2$d [1]]"
+        "G-single-item | :ok | [:append %1$d 1] [:append %2$d 1] | [:r %1$d []] [:r %2$d [1]]",
+        "G1c | :ok | [:append %1$d 1] [:r -%3$d [1]] | [:r %1$d [1]] [:append %2$d 1] ; [:r %2$d [1]] [:append -%3$d 1]"
       })
   void eachOfTheLargestIncidentsHasAProofOfItsOwn(
       String type, String writerOutcome, String write, String read) throws IOException {
@@ -38,8 +39,11 @@ class IncidentsTest {
     for (int burst = 0; burst < BURST_COUNT; burst++) {
       for (int index = 0; index < TRANSACTIONS_PER_BURST; index++, key += 2) {
         if (index <= burst) {
-          addTransaction(edn, 100 * burst + 10, writerOutcome, write.formatted(key, key + 1));
-          addTransaction(edn, 100 * burst + 10, ":ok", read.formatted(key, key + 1));
+          addTransaction(
+              edn, 100 * burst + 10, writerOutcome, write.formatted(key, key + 1, key + 2));
+          for (String operations : read.formatted(key, key + 1, key + 2).split(";", -1)) {
+            addTransaction(edn, 100 * burst + 10, ":ok", operations);
+          }
         } else {
           addTransaction(edn, 100 * burst + 50, ":ok", "[:r " + key + " []]");
         }
