@@ -10,6 +10,7 @@ import io.isoproof.run.incident.WorkloadPeriod;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.outcome.Finding;
 import io.isoproof.run.outcome.ProofClusters;
 import io.isoproof.run.outcome.ProofShapes;
 import io.isoproof.run.outcome.RunOutcome;
@@ -151,6 +152,11 @@ public record CheckReport(
         .forEach(proof -> pathsByProof.put(proof, files.next().path()));
     return CellScoped.wrapValues(
         incidents.listIncidents(proof -> Objects.requireNonNull(pathsByProof.get(proof))));
+  }
+
+  @Override
+  public List<CellScoped<Finding>> listFindings() {
+    return CellScoped.wrapValues(outcome.findings());
   }
 
   @Override

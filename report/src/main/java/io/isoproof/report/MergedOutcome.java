@@ -1,9 +1,12 @@
 package io.isoproof.report;
 
+import io.isoproof.run.outcome.Finding;
+import io.isoproof.run.outcome.FindingKind;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -24,13 +27,8 @@ record MergedOutcome(Kind kind, String reason) {
   static MergedOutcome decideOutcome(
       List<CellResult> cells, long lostMachineCount, long maxLostCount) {
     List<MergedOutcome> findings = new ArrayList<>();
-    if (lostMachineCount > maxLostCount) {
-      findings.add(
-          new MergedOutcome(
-              Kind.UNKNOWN,
-              "%d node machines are lost in all cells together, and fleet.max-lost is %d."
-                  .formatted(lostMachineCount, maxLostCount)));
-    }
+    findExcessLoss(lostMachineCount, maxLostCount)
+        .ifPresent(loss -> findings.add(new MergedOutcome(loss.getOutcome(), loss.text())));
     List<CellResult> missingCells = cells.stream().filter(cell -> !cell.hasResults()).toList();
     describeCells(missingCells, "has no result", "have no result").forEach(findings::add);
     describeCells(
@@ -52,6 +50,34 @@ record MergedOutcome(Kind kind, String reason) {
     findings.sort(Comparator.comparingInt(finding -> finding.kind.getExitCode()));
     return new MergedOutcome(
         kind, String.join(" ", findings.stream().map(MergedOutcome::reason).toList()));
+  }
+
+  /** Returns the findings of the whole run and of each cell, the deciding one first. */
+  static List<CellScoped<Finding>> mergeFindings(
+      List<CellResult> cells, long lostMachineCount, long maxLostCount) {
+    List<CellScoped<Finding>> findings =
+        new ArrayList<>(
+            CellScoped.wrapValues(
+                findExcessLoss(lostMachineCount, maxLostCount).stream().toList()));
+    for (CellResult cell : cells) {
+      FindingKind missingKind =
+          cell.kind() == Kind.INVALID ? FindingKind.ANOMALY : FindingKind.MISSING_RESULT;
+      cell.findResults()
+          .map(results -> CellScoped.unwrapValues(results.findings()))
+          .orElseGet(() -> List.of(missingKind.createFinding(describeCell(cell).reason())))
+          .forEach(finding -> findings.add(new CellScoped<>(cell.cell().name(), finding)));
+    }
+    findings.sort(Comparator.comparing(CellScoped::value, Finding.PRECEDENCE));
+    return List.copyOf(findings);
+  }
+
+  private static Optional<Finding> findExcessLoss(long lostMachineCount, long maxLostCount) {
+    return lostMachineCount <= maxLostCount
+        ? Optional.empty()
+        : Optional.of(
+            FindingKind.LOST_MACHINES.createFinding(
+                "%d node machines are lost in all cells together, and fleet.max-lost is %d."
+                    .formatted(lostMachineCount, maxLostCount)));
   }
 
   /** Returns the reasons of the first few of {@code cells}, and names all the others. */

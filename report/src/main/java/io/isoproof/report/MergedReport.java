@@ -9,6 +9,7 @@ import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ViolatedModels;
 import io.isoproof.run.incident.Incident;
+import io.isoproof.run.outcome.Finding;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.state.RunManifest;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ public final class MergedReport implements Report {
   private final RunDetails details;
   private final List<ProofFile> proofFiles;
   private final MergedOutcome outcome;
+  private final List<CellScoped<Finding>> findings;
   private final CheckResult result;
 
   /**
@@ -59,6 +61,7 @@ public final class MergedReport implements Report {
     long lostMachineCount = details.lostNodeMachineCount();
     long maxLostCount = manifest.configuration().resolveMaxLostCount(details.nodeMachineCount());
     outcome = MergedOutcome.decideOutcome(cells, lostMachineCount, maxLostCount);
+    findings = MergedOutcome.mergeFindings(cells, lostMachineCount, maxLostCount);
     result = mergeCheckResults().withUnknownModels(_ -> lostMachineCount > maxLostCount);
   }
 
@@ -217,6 +220,11 @@ public final class MergedReport implements Report {
             incident ->
                 incident.withProofs(incident.proofs().stream().map(cell::resolvePath).toList()))
         .map(incident -> new CellScoped<>(cell.cell().name(), incident));
+  }
+
+  @Override
+  public List<CellScoped<Finding>> listFindings() {
+    return findings;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.isoproof.proof.explain.ProofExplainer;
 import io.isoproof.run.incident.Incident;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
+import io.isoproof.run.outcome.Finding;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ClusterNames;
@@ -46,6 +47,9 @@ public interface Report {
 
   /** Returns the counts of the anomalies that the checked models forbid, the largest first. */
   List<AnomalyTotal> listAnomalyTotals();
+
+  /** Returns every reason why the exit code is not 0, the deciding one first. */
+  List<CellScoped<Finding>> listFindings();
 
   /** Returns the incidents in {@link Incident#ORDER}. */
   List<CellScoped<Incident>> listIncidents();

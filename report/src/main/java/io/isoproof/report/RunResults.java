@@ -9,6 +9,7 @@ import io.isoproof.history.Gap;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.incident.Incident;
+import io.isoproof.run.outcome.Finding;
 import io.isoproof.run.outcome.RunOutcome;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,6 +33,7 @@ public record RunResults(
     RunOutcome.Kind outcome,
     int exitCode,
     String reason,
+    List<CellScoped<Finding>> findings,
     String history,
     List<ConsistencyModel> consistencyModels,
     Map<ConsistencyModel, Verdict> modelVerdicts,
@@ -58,6 +60,7 @@ public record RunResults(
         report.getKind(),
         report.getKind().getExitCode(),
         result.reason(),
+        report.listFindings(),
         report.historyPath(),
         sortByName(result.models()),
         result.modelVerdicts(),

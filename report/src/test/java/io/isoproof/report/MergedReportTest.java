@@ -95,6 +95,8 @@ class MergedReportTest {
     assertThat(report.getKind().getExitCode()).isEqualTo(exitCode);
     assertThat(readResults(directory).get("exit-code").asInt()).isEqualTo(exitCode);
     assertThat(readResults(directory).get("valid?").asText()).isEqualTo(verdict);
+    assertThat(readResults(directory).at("/findings/0/outcome").asText("valid"))
+        .isEqualTo(exitCode == 254 ? "unknown" : report.formatOutcome());
     assertThat(JunitXml.hasProblem(directory.resolve("junit.xml"))).isEqualTo(exitCode != 0);
     assertThat(readPage().select("#verdict").text()).isEqualTo(report.formatOutcome());
     assertThat(TextReport.formatReport(report, directory))

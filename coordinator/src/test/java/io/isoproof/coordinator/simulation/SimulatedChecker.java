@@ -12,6 +12,7 @@ import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.CheckOutcome;
+import io.isoproof.run.outcome.Finding;
 import io.isoproof.run.outcome.ProofClusters;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.transport.Json;
@@ -168,6 +169,15 @@ final class SimulatedChecker extends SimulatedProcess {
     RunOutcome.Kind kind = outcome.kind();
     Invariants.require(
         isSealed || kind == RunOutcome.Kind.UNKNOWN, "a history with a gap is %s", kind);
+    Invariants.require(
+        outcome.findings().stream()
+                .map(Finding::getOutcome)
+                .findFirst()
+                .orElse(RunOutcome.Kind.VALID)
+            == kind,
+        "the outcome is %s, but the findings are %s",
+        kind,
+        outcome.findings());
     announceAnomalies(outcome.result());
     run.observeResults(log, kind);
     machine.resultLog = log;

@@ -20,8 +20,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param result the checker's result, with the verdict and the reason of this outcome
  * @param run null for a history that no run recorded
+ * @param findings empty exactly if {@code kind} is valid. Otherwise the first gives {@code kind}
  */
-public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable RunEvidence run) {
+public record CheckOutcome(
+    RunOutcome.Kind kind, CheckResult result, @Nullable RunEvidence run, List<Finding> findings) {
+  private static final int MAX_DESCRIBED_CLUSTER_COUNT = 3;
+
   static final String MISSING_PROOF_FORMAT =
       "A live checker proved %s during the run, but this check has no proof of it.";
 
@@ -36,7 +40,7 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
         log.findRunStart()
             .map(start -> RunEvidence.collectEvidence(start.configuration(), log, checked))
             .orElse(null);
-    List<Finding> findings = listLogFindings(run, log);
+    List<Finding> findings = listLogFindings(run, log, MAX_DESCRIBED_CLUSTER_COUNT);
     // The findings of a cluster with proofs omit a loss that has none.
     boolean affectsAllModels =
         Finding.decideKind(findings) == RunOutcome.Kind.UNKNOWN
@@ -55,9 +59,12 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
       return new CheckOutcome(
           RunOutcome.Kind.INVALID,
           invalidClusters.isEmpty() ? result : result.withReason(result.reason() + " " + origin),
-          run);
+          run,
+          listAllFindings(result, run, log));
     }
-    findMissingProof(result, log).map(Finding::createUnknown).ifPresent(findings::add);
+    findMissingProof(result, log)
+        .map(FindingKind.UNPROVEN_ANOMALY::createFinding)
+        .ifPresent(findings::add);
     RunOutcome.Kind kind =
         result.verdict() == Verdict.UNKNOWN
             ? RunOutcome.Kind.UNKNOWN
@@ -72,17 +79,39 @@ public record CheckOutcome(RunOutcome.Kind kind, CheckResult result, @Nullable R
         kind == RunOutcome.Kind.UNKNOWN
             ? result.withUnknownVerdict(reason)
             : result.withReason(reason),
-        run);
+        run,
+        listAllFindings(result, run, log));
+  }
+
+  /** Unlike the reason, they include the checker's verdict and every cluster. */
+  private static List<Finding> listAllFindings(
+      CheckResult result, @Nullable RunEvidence run, RunLog log) {
+    List<Finding> findings = listLogFindings(run, log, Integer.MAX_VALUE);
+    findMissingProof(result, log)
+        .map(FindingKind.UNPROVEN_ANOMALY::createFinding)
+        .ifPresent(findings::add);
+    if (!result.gaps().isEmpty()) {
+      findings.addFirst(FindingKind.GAP.createFinding(result.reason()));
+    } else if (result.verdict() != Verdict.VALID) {
+      findings.add(
+          (result.verdict() == Verdict.INVALID ? FindingKind.ANOMALY : FindingKind.UNDECIDED)
+              .createFinding(result.reason()));
+    }
+    return findings.stream().sorted(Finding.PRECEDENCE).toList();
   }
 
   /** Returns a mutable list of the findings that do not depend on the checked models. */
-  private static List<Finding> listLogFindings(@Nullable RunEvidence run, RunLog log) {
-    List<Finding> findings = new ArrayList<>(run == null ? List.of() : run.listFindings(log));
+  private static List<Finding> listLogFindings(
+      @Nullable RunEvidence run, RunLog log, int maxClusterCount) {
+    List<Finding> findings =
+        new ArrayList<>(run == null ? List.of() : run.listFindings(log, maxClusterCount));
     Optional<String> reason =
         run == null
             ? summarizeDurability(log).map(ControlRecord.DurabilityUndecided::sweepFailure)
             : findMissingSeal(log);
-    reason.map(Finding::createUnknown).ifPresent(findings::add);
+    reason
+        .map((run == null ? FindingKind.UNFINISHED_SWEEP : FindingKind.UNSEALED)::createFinding)
+        .ifPresent(findings::add);
     if (findings.isEmpty()) {
       UnconfirmedRecovery.findUnconfirmedNode(log).ifPresent(findings::add);
     }

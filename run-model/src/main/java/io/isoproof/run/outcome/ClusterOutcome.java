@@ -51,16 +51,19 @@ public record ClusterOutcome(
             log, result, workload.configuration().database().computeRunWideIndex(clusterIndex));
     if (!anomalyTypes.isEmpty()) {
       findings.add(
-          new Finding(
-              result.gaps().isEmpty() ? RunOutcome.Kind.INVALID : RunOutcome.Kind.UNKNOWN,
-              "Proven anomalies: " + String.join(", ", anomalyTypes) + "."));
+          (result.gaps().isEmpty() ? FindingKind.ANOMALY : FindingKind.GAP)
+              .createFinding("Proven anomalies: " + String.join(", ", anomalyTypes) + "."));
     } else {
       sweep
           .map(ClusterSwept::lostKey)
-          .ifPresent(key -> findings.add(Finding.createUnknown(describeUnprovenLoss(key))));
+          .ifPresent(
+              key ->
+                  findings.add(
+                      FindingKind.UNPROVEN_ANOMALY.createFinding(describeUnprovenLoss(key))));
     }
     log.findStartFailure(clusterIndex)
         .map(cause -> workload.formatSubject() + " did not start: " + cause + ".")
+        .map(FindingKind.FAILED_START::createFinding)
         .or(() -> findUntestedPart(workload, coverage, sweep.map(ClusterSwept::failure)))
         .or(
             () ->
@@ -70,22 +73,25 @@ public record ClusterOutcome(
                     .filter(
                         _ ->
                             workload.configuration().database().namesClusters()
-                                && !log.hasReleasedRules()))
-        .ifPresent(reason -> findings.add(Finding.createUnknown(reason)));
+                                && !log.hasReleasedRules())
+                    .map(FindingKind.FEW_FAULTS::createFinding))
+        .ifPresent(findings::add);
     List<FaultRecord> stuckFaults =
         log.getStuckFaults().stream()
             .filter(fault -> fault.specification().role() == TargetRole.DATABASE)
             .filter(fault -> fault.specification().computeClusterIndex() == clusterIndex)
             .toList();
-    RunEvidence.findStuckFaults(stuckFaults).ifPresent(findings::add);
+    RunEvidence.findStuckFaults(stuckFaults, log).ifPresent(findings::add);
     HealthChecks.evaluateChecks(workload.configuration().health(), log, nodes::contains, coverage)
         .stream()
         .filter(HealthCheck::hasFailed)
         .forEach(check -> check.toFinding().ifPresent(findings::add));
     AnomalyType unprovenType =
         anomalyTypes.isEmpty() ? findUnprovenType(result, log, clusterIndex).orElse(null) : null;
+    String name = workload.configuration().database().formatClusterName(clusterIndex);
+    findings.replaceAll(finding -> finding.withCluster(name));
     return new ClusterOutcome(
-        workload.configuration().database().formatClusterName(clusterIndex),
+        name,
         coverage,
         nodes.size(),
         sweep.stream()
@@ -115,20 +121,29 @@ public record ClusterOutcome(
   }
 
   /** Returns what the workload and the sweep left untested, after the outage that explains it. */
-  private static Optional<String> findUntestedPart(
+  private static Optional<Finding> findUntestedPart(
       ClusterWorkload workload, Coverage coverage, Optional<String> sweepFailure) {
     Optional<String> commitProblem = coverage.findInsufficientCommits(workload.formatSubject());
     if (commitProblem.isEmpty() && sweepFailure.isEmpty()) {
       return Optional.empty();
     }
+    FindingKind kind =
+        commitProblem.isPresent() ? FindingKind.FEW_COMMITS : FindingKind.UNFINISHED_SWEEP;
     // Only an outage that lasted until the end explains a failed sweep.
-    Optional<String> outage =
+    Optional<Finding> outage =
         workload.describeLongestOutage(
-            commitProblem.isPresent() ? 0 : workload.duration().actualMillis());
-    return Optional.of(
-        Stream.of(outage, commitProblem, sweepFailure.map(ClusterOutcome::describeSweepFailure))
-            .flatMap(Optional::stream)
-            .collect(joining(" ")));
+            kind, commitProblem.isPresent() ? 0 : workload.duration().actualMillis());
+    Finding finding =
+        kind.createFinding(
+            Stream.of(
+                    outage.map(Finding::text),
+                    commitProblem,
+                    sweepFailure.map(ClusterOutcome::describeSweepFailure))
+                .flatMap(Optional::stream)
+                .collect(joining(" ")));
+    return outage
+        .map(cause -> finding.withTime(cause.fault(), cause.timeMillis()))
+        .or(() -> Optional.of(finding));
   }
 
   static String describeUnprovenLoss(long key) {
@@ -141,7 +156,9 @@ public record ClusterOutcome(
   }
 
   Optional<Finding> findUnknownCause() {
-    return findings.stream().filter(cause -> cause.kind() == RunOutcome.Kind.UNKNOWN).findFirst();
+    return findings.stream()
+        .filter(cause -> cause.getOutcome() == RunOutcome.Kind.UNKNOWN)
+        .findFirst();
   }
 
   public RunOutcome.Kind decideKind() {

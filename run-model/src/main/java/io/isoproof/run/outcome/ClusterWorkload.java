@@ -177,12 +177,20 @@ record ClusterWorkload(
   }
 
   /** Describes the longest outage that lasted until {@code minEndMillis} or later. */
-  Optional<String> describeLongestOutage(long minEndMillis) {
+  Optional<Finding> describeLongestOutage(FindingKind kind, long minEndMillis) {
     return timeline.listOutages().stream()
         .filter(outage -> outage.endMillis() >= minEndMillis)
         .filter(outage -> outage.getLengthMillis() >= WorkloadTimeline.MIN_OBSERVED_MILLIS)
         .max(Comparator.comparingLong(Interval::getLengthMillis))
-        .map(outage -> formatSubject() + " " + describeOutage(outage) + ".");
+        .map(
+            outage ->
+                kind.createFinding(formatSubject() + " " + describeOutage(outage) + ".")
+                    .withTime(
+                        findPrecedingFault(outage.startMillis())
+                            .filter(_ -> outage.startMillis() > 0)
+                            .map(PlannedFault::id)
+                            .orElse(null),
+                        outage.startMillis()));
   }
 
   private String describeOutage(Interval outage) {
@@ -202,13 +210,17 @@ record ClusterWorkload(
             isFinal ? "never resumed" : "resumed only at " + end);
   }
 
-  private Optional<String> describePrecedingFault(long elapsedMillis) {
+  private Optional<PlannedFault> findPrecedingFault(long elapsedMillis) {
     return faults.reversed().stream()
         .filter(PlannedFault::effective)
         .filter(
             fault ->
                 fault.schedule.startMillis() <= elapsedMillis + WorkloadTimeline.RESOLUTION_MILLIS)
-        .findFirst()
+        .findFirst();
+  }
+
+  private Optional<String> describePrecedingFault(long elapsedMillis) {
+    return findPrecedingFault(elapsedMillis)
         .map(
             fault ->
                 "after fault %d (%s at %s)"

@@ -1,6 +1,8 @@
 package io.isoproof.run.outcome;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.schedule.Keywords;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -9,15 +11,27 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of one health check.
  *
  * @param name the check's key under {@code health} in the test file
  * @param detail what was observed, without a final period
+ * @param node the first node with {@code status}, unless the check passed
+ * @param timeMillis when that node exited or became unobserved, from the start of the workload
  */
-public record HealthCheck(String name, Status status, String detail) {
+public record HealthCheck(
+    String name,
+    Status status,
+    String detail,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String node,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long timeMillis) {
   private static final int MAX_QUOTED_FINDING_COUNT = 3;
+
+  public HealthCheck(String name, Status status, String detail) {
+    this(name, status, detail, null, null);
+  }
 
   /** What the run's evidence shows. */
   public enum Status {
@@ -41,7 +55,9 @@ public record HealthCheck(String name, Status status, String detail) {
 
   /** Collects what a check saw on the nodes. Not thread-safe. */
   static final class Evidence {
-    private final Map<Status, List<String>> textsByStatus = new EnumMap<>(Status.class);
+    private record Observation(String text, @Nullable String node, @Nullable Long timeMillis) {}
+
+    private final Map<Status, List<Observation>> observationsByStatus = new EnumMap<>(Status.class);
     private final Predicate<String> includedNodes;
 
     Evidence(Predicate<String> includedNodes) {
@@ -51,21 +67,38 @@ public record HealthCheck(String name, Status status, String detail) {
     /** Adds {@code text}, which follows the name of {@code node}, if that node is included. */
     void addNodeText(Status status, String node, String text) {
       if (includedNodes.test(node)) {
-        addText(status, node + text);
+        addObservation(status, new Observation(node + text, node, null));
+      }
+    }
+
+    /** As {@link #addNodeText}, for the node and the time of {@code change}. */
+    void addChangeText(Status status, NodeChanged change, String text) {
+      if (includedNodes.test(change.node())) {
+        addObservation(
+            status, new Observation(change.node() + text, change.node(), change.elapsedMillis()));
       }
     }
 
     void addText(Status status, String text) {
-      textsByStatus.computeIfAbsent(status, _ -> new ArrayList<>()).add(text);
+      addObservation(status, new Observation(text, null, null));
+    }
+
+    private void addObservation(Status status, Observation observation) {
+      observationsByStatus.computeIfAbsent(status, _ -> new ArrayList<>()).add(observation);
     }
 
     /** A failure stands, whatever evidence is missing. */
     HealthCheck decideCheck(String name, String passDetail) {
       for (Status status : List.of(Status.FAILED, Status.NOT_CHECKED, Status.PARTLY_CHECKED)) {
-        List<String> texts = textsByStatus.get(status);
-        if (texts != null) {
+        List<Observation> observations = observationsByStatus.get(status);
+        if (observations != null) {
           String prefix = status == Status.PARTLY_CHECKED ? passDetail + "; " : "";
-          return new HealthCheck(name, status, prefix + joinFindings(texts));
+          return new HealthCheck(
+              name,
+              status,
+              prefix + joinFindings(observations.stream().map(Observation::text).toList()),
+              observations.getFirst().node(),
+              observations.getFirst().timeMillis());
         }
       }
       return new HealthCheck(name, Status.PASSED, passDetail);
@@ -86,16 +119,18 @@ public record HealthCheck(String name, Status status, String detail) {
   Optional<Finding> toFinding() {
     return switch (status) {
       case FAILED ->
-          Optional.of(
-              new Finding(
-                  RunOutcome.Kind.UNHEALTHY,
-                  "The health check %s failed: %s.".formatted(name, detail)));
+          createFinding(
+              FindingKind.FAILED_CHECK, "The health check %s failed: %s.".formatted(name, detail));
       case NOT_CHECKED ->
-          Optional.of(
-              Finding.createUnknown(
-                  "The health check %s did not finish (%s).".formatted(name, detail)));
+          createFinding(
+              FindingKind.UNFINISHED_CHECK,
+              "The health check %s did not finish (%s).".formatted(name, detail));
       case PASSED, PARTLY_CHECKED, SKIPPED -> Optional.empty();
     };
+  }
+
+  private Optional<Finding> createFinding(FindingKind kind, String text) {
+    return Optional.of(new Finding(kind, null, name, node, null, timeMillis, text));
   }
 
   public boolean hasFailed() {

@@ -42,9 +42,9 @@ final class NodeExitCheck {
               + (change.stopUnobserved() ? " at " : " since ")
               + Quantities.formatMillis(change.elapsedMillis());
       if (exemptNodes.isExempt(change.node())) {
-        evidence.addNodeText(Status.PARTLY_CHECKED, change.node(), " is lost or stuck, and" + text);
+        evidence.addChangeText(Status.PARTLY_CHECKED, change, " is lost or stuck, and" + text);
       } else {
-        evidence.addNodeText(Status.NOT_CHECKED, change.node(), text);
+        evidence.addChangeText(Status.NOT_CHECKED, change, text);
       }
     }
     for (String node : log.listUnrecoveredNodes()) {
@@ -53,13 +53,13 @@ final class NodeExitCheck {
       }
     }
     for (NodeChanged change : timeline.listFailures()) {
-      evidence.addNodeText(Status.FAILED, change.node(), " " + change.reason());
+      evidence.addChangeText(Status.FAILED, change, " " + change.reason());
     }
     LogPatternCheck.addLogEvidence(log, true, evidence);
     for (NodeChanged change : timeline.listRepeatedExits(MIN_FAILED_START_COUNT)) {
       if (timeline.hasBeenUp(change.node()) && !exemptNodes.isStuck(change.node())) {
-        evidence.addNodeText(
-            Status.FAILED, change.node(), " never became ready again: it " + change.reason());
+        evidence.addChangeText(
+            Status.FAILED, change, " never became ready again: it " + change.reason());
       }
     }
     HealthCheck check =
@@ -71,7 +71,9 @@ final class NodeExitCheck {
         check.detail()
             + (check.hasFailed()
                 ? formatDeclarationHint(timeline, includedNodes)
-                : formatLimitations(timeline, includedNodes)));
+                : formatLimitations(timeline, includedNodes)),
+        check.node(),
+        check.timeMillis());
   }
 
   private static String formatDeclarationHint(

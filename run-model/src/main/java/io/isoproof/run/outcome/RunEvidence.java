@@ -23,7 +23,6 @@ public record RunEvidence(
     long nodeMachineCount,
     long lostNodeMachineCount,
     List<ClusterOutcome> clusters) {
-  private static final int MAX_DESCRIBED_CLUSTER_COUNT = 3;
 
   static RunEvidence collectEvidence(
       TestConfiguration configuration, RunLog log, CheckResult result) {
@@ -44,25 +43,36 @@ public record RunEvidence(
         clusters);
   }
 
-  /** Returns every reason why the run does not pass, causes before their effects. */
-  List<Finding> listFindings(RunLog log) {
+  /**
+   * Returns every reason why the run does not pass, causes before their effects. One finding stands
+   * for the untested clusters beyond {@code maxClusterCount}.
+   */
+  List<Finding> listFindings(RunLog log, int maxClusterCount) {
     List<Finding> findings = new ArrayList<>();
-    NodeLoss.findExcessLoss(log).map(Finding::createUnknown).ifPresent(findings::add);
-    duration.findInsufficientDuration().map(Finding::createUnknown).ifPresent(findings::add);
+    NodeLoss.findExcessLoss(log)
+        .map(FindingKind.LOST_MACHINES::createFinding)
+        .ifPresent(findings::add);
+    duration
+        .findInsufficientDuration()
+        .map(FindingKind.SHORT_WORKLOAD::createFinding)
+        .ifPresent(findings::add);
     List<Finding> untested =
         clusters.stream().flatMap(cluster -> cluster.findUnknownCause().stream()).toList();
-    untested.stream().limit(MAX_DESCRIBED_CLUSTER_COUNT).forEach(findings::add);
-    if (untested.size() > MAX_DESCRIBED_CLUSTER_COUNT) {
+    untested.stream().limit(maxClusterCount).forEach(findings::add);
+    if (untested.size() > maxClusterCount) {
       findings.add(
-          Finding.createUnknown(
-              "In all, %d of %d clusters were tested too little; results.json has each."
-                  .formatted(untested.size(), clusters.size())));
+          untested
+              .getLast()
+              .kind()
+              .createFinding(
+                  "In all, %d of %d clusters were tested too little; results.json has each."
+                      .formatted(untested.size(), clusters.size())));
     }
     coverage
         .findInsufficientFaults(allowsSkippedFaults(log))
-        .map(Finding::createUnknown)
+        .map(FindingKind.FEW_FAULTS::createFinding)
         .ifPresent(findings::add);
-    findStuckFaults(log.getStuckFaults()).ifPresent(findings::add);
+    findStuckFaults(log.getStuckFaults(), log).ifPresent(findings::add);
     health.forEach(check -> check.toFinding().ifPresent(findings::add));
     return findings;
   }
@@ -77,7 +87,7 @@ public record RunEvidence(
     return log.hasReleasedRules() || log.getStuckFaults().stream().anyMatch(RunEvidence::failsRun);
   }
 
-  static Optional<Finding> findStuckFaults(List<FaultRecord> stuckFaults) {
+  static Optional<Finding> findStuckFaults(List<FaultRecord> stuckFaults, RunLog log) {
     List<FaultRecord> faults = stuckFaults.stream().filter(RunEvidence::failsRun).toList();
     if (faults.isEmpty()) {
       return Optional.empty();
@@ -87,6 +97,14 @@ public record RunEvidence(
     String text =
         "Fault %d (%s) is stuck%s."
             .formatted(first.id(), first.specification().formatDescription(), others);
-    return Optional.of(new Finding(RunOutcome.Kind.STUCK_FAULT, text));
+    return Optional.of(
+        FindingKind.STUCK_FAULT
+            .createFinding(text)
+            .withNode(first.listStuckNodes().stream().findFirst().orElse(null))
+            .withTime(
+                first.id(),
+                log.findWorkloadStartMillis()
+                    .map(origin -> first.computeStartMillis() - origin)
+                    .orElse(null)));
   }
 }

@@ -18,7 +18,8 @@ final class UnconfirmedRecovery {
     return log.listUnrecoveredNodes().stream()
         .filter(node -> !log.getExemptNodes().isExempt(node) && !hasPassedSweep(log, node))
         .findFirst()
-        .map(node -> Finding.createUnknown(node + REASON + "."));
+        .map(
+            node -> FindingKind.UNRECOVERED_NODE.createFinding(node + REASON + ".").withNode(node));
   }
 
   private static boolean hasPassedSweep(RunLog log, String node) {

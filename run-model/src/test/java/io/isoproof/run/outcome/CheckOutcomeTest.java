@@ -74,6 +74,7 @@ class CheckOutcomeTest {
     assertThat(outcome.result().verdict())
         .isEqualTo(expectedExitCode == 2 ? Verdict.UNKNOWN : Verdict.VALID);
     assertThat(outcome.result().reason()).contains(expectedReason);
+    assertThat(Finding.decideKind(outcome.findings())).isEqualTo(outcome.kind());
     return outcome;
   }
 
@@ -482,6 +483,9 @@ class CheckOutcomeTest {
     assertThat(verifyOutcome(run, 2, "sweep did not finish").result().reason())
         .startsWith(
             "The database stopped committing after fault 2 (crash at 50s) and never resumed.");
+    assertThat(decideOutcome(run, Verdict.VALID).findings().getFirst())
+        .extracting(Finding::kind, Finding::cluster, Finding::fault, Finding::timeMillis)
+        .containsExactly(FindingKind.UNFINISHED_SWEEP, "c1", 2, 50_000L);
   }
 
   @Test

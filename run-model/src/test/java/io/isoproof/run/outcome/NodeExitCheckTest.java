@@ -33,6 +33,20 @@ class NodeExitCheckTest {
   }
 
   @Test
+  void findingOfAFailedExitHasItsNodeAndTime() {
+    assertThat(evaluateCheck(createChange(NodeState.EXITED, 1L, true)).toFinding())
+        .contains(
+            new Finding(
+                FindingKind.FAILED_CHECK,
+                null,
+                "node-exits",
+                "n1",
+                null,
+                5_000L,
+                "The health check node-exits failed: n1 has a reason."));
+  }
+
+  @Test
   void normalExitAndStopByTheHarnessPass() {
     assertThat(
             evaluateCheck(
@@ -55,7 +69,9 @@ class NodeExitCheckTest {
   @Test
   void unobservedNodeIsNotCheckedUnlessItsMachineIsLost() {
     assertThat(evaluateCheck(SILENCE))
-        .isEqualTo(new HealthCheck("node-exits", Status.NOT_CHECKED, "n1 has a reason since 5s"));
+        .isEqualTo(
+            new HealthCheck(
+                "node-exits", Status.NOT_CHECKED, "n1 has a reason since 5s", "n1", 5_000L));
     assertThat(evaluateCheck(SILENCE, LOSS).status()).isEqualTo(Status.PARTLY_CHECKED);
   }
 
@@ -90,7 +106,9 @@ class NodeExitCheckTest {
   @Test
   void crashThatTheServerSurvivedFails() {
     assertThat(evaluateCheck(new LogMatched(0, "n2", true, "terminated by signal 11")))
-        .isEqualTo(new HealthCheck("node-exits", Status.FAILED, "n2: terminated by signal 11"));
+        .isEqualTo(
+            new HealthCheck(
+                "node-exits", Status.FAILED, "n2: terminated by signal 11", "n2", null));
   }
 
   @Test
@@ -111,6 +129,8 @@ class NodeExitCheckTest {
             false,
             null);
     assertThat(evaluateCheck(stop, createChange(NodeState.UP, 2L, false)))
-        .isEqualTo(new HealthCheck("node-exits", Status.NOT_CHECKED, "n1 has no code at 5s"));
+        .isEqualTo(
+            new HealthCheck(
+                "node-exits", Status.NOT_CHECKED, "n1 has no code at 5s", "n1", 5_000L));
   }
 }
