@@ -24,6 +24,18 @@ name `lost-update` needs both writers to have read the key.
   showed an aborted transaction whose reply was lost in a failover. A dirty read saw one of its appends,
   which makes it committed for any observer, and its other append was missing. The report is right.
 
+## Bugs of queries and pauses
+
+`phantom` and `stale-index` could both be an old snapshot for queries. But a bucket can retire within the staleness, so both would show only missing rows. `stale-index` therefore inserts each row at once, and delays only its later appends. Neither changes a key that the reader appends to, which would add `incompatible-order`.
+
+Each ran for 30 s at 2,000 transactions a second, with the default shapes and faults. Cycle counts are lower bounds.
+
+| Bug | `internal` | Cycles without process or real-time edges |
+|---|---|---|
+| `phantom` | 466 | 522 `G-single`, 1 `G-nonadjacent` |
+| `stale-index` | 424 | 369 `G-single-item`, 2 others |
+| `expired-snapshot` | 10 | 2 `G-single-item` |
+
 ## Tests of a fixed length
 
 The tests of `lost-update` and `read-skew` ran for 5 s, and failed on 2 cores. Separate scripts searched the exports for the anomaly itself. The checker reported

@@ -10,7 +10,7 @@ import java.util.Properties;
 /** The options that the SQL plugins share. */
 public final class SqlOptions {
   public static final String ISOLATION = "isolation";
-  static final String READ_LOCKS = "read-locks";
+  public static final String READ_LOCKS = "read-locks";
 
   private SqlOptions() {}
 

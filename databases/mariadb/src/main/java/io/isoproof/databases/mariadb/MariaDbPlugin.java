@@ -102,9 +102,14 @@ public final class MariaDbPlugin implements DatabasePlugin {
     return Set.of(ReadPattern.KEY_RANGE, ReadPattern.SECONDARY_INDEX);
   }
 
+  /**
+   * A locking read of a missing row locks the gap around it, which can include the next keys of
+   * other shapes. A pause would then block all workers (journal/database-queries.md).
+   */
   @Override
   public boolean supportsPauses(Map<String, String> options) {
-    return true;
+    return !options.getOrDefault(SqlOptions.ISOLATION, "serializable").equals("serializable")
+        && options.getOrDefault(SqlOptions.READ_LOCKS, "none").equals("none");
   }
 
   @Override

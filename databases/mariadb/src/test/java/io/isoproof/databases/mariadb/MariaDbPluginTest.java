@@ -10,6 +10,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MariaDbPluginTest {
   @ParameterizedTest
+  @CsvSource({
+    "repeatable-read, none, true",
+    "repeatable-read, share, false",
+    "serializable, none, false"
+  })
+  void pausesOnlyIfNoReadLocksAGap(String isolation, String readLocks, boolean expected) {
+    Map<String, String> options = Map.of("isolation", isolation, "read-locks", readLocks);
+
+    assertThat(new MariaDbPlugin().supportsPauses(options)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "10.0.0.1",
