@@ -2,6 +2,7 @@ package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.os.Commands;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
 import java.nio.file.Path;
@@ -102,6 +103,24 @@ class PowerLossTest {
 
       assertThat(result.exitCode()).as("%s", result).isIn(0, 2);
       run.verifyOnlyDurationFallsShort();
+    }
+  }
+
+  @Test
+  void workloadEndsBeforeANodeFillsItsVolume() throws Exception {
+    String faults = "--set=faults={schedule: [{at: 50m, kind: power-loss}]}";
+    try (TestRun run = startReferenceRun("crash", faults)) {
+      run.awaitTransactions(100);
+      // The volume is mounted only in the run's namespace.
+      long pid = run.findProcesses("reference.server.NodeMain").getFirst().pid();
+      Path nodeDirectory = Path.of("/proc/" + pid + "/cwd");
+
+      long byteCount = nodeDirectory.toFile().getUsableSpace() - (20 << 20);
+      Commands.runCommand(List.of("fallocate", "--length=" + byteCount, nodeDirectory + "/filler"));
+
+      assertThat(run.awaitExit(2).standardOutput())
+          .contains("the volume of n1 is almost full: raise database.volume-size")
+          .contains("node-exits passed, convergence passed");
     }
   }
 

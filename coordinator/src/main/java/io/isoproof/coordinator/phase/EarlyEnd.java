@@ -30,6 +30,9 @@ record EarlyEnd(String reason, boolean requestedByUser) {
 
   /** A node that fills its volume would fail because of the harness. */
   private static Optional<String> findAlmostFullVolume(RunContext context) {
+    if (context.database().getAssignment().volumeBytes() == 0) {
+      return Optional.empty();
+    }
     return context.fleet().listConnectedAgents().stream()
         .flatMap(agent -> agent.getAlmostFullNodes().stream())
         .findFirst()

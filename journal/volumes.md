@@ -1,0 +1,44 @@
+# Volumes for power loss and disk faults
+
+**Problem.** PostgreSQL with `fsync=off` passed any number of crashes, because SIGKILL keeps the page cache. A fault must discard unsynced writes, and the harness must never cause the loss that it reports.
+
+**Decision.** A node's directory is an ext4 image on a loop device, if the schedule needs that. [The manual](../docs/disk-faults.md) has the behaviour.
+
+## The mechanism
+
+| Option | Result |
+|---|---|
+| LazyFS, on FUSE | Probed. It needs no root, but was slower, and left MariaDB unable to start |
+| Device mapper (`dm-flakey`) | Not in the development machine's kernel |
+| `mount -o loop` and `losetup` | Rejected on paper: `losetup` cannot shrink an attached device, and one that it attaches leaks if the agent dies before the mount |
+| `LOOP_CONFIGURE` with autoclear, and mount(2), from Java | Chosen. The kernel detaches the device with its last mount, also when a local run's namespace dies |
+
+The agent stores no state of a volume. It finds the devices of an image by their backing file's inode, so `heal`, a restarted agent and a rebooted machine run the same code. A freeze or shutdown goes through the descriptor whose device was compared with the image.
+
+**The fence.** A power loss first shrinks the device to 512 bytes, then shuts the file system down, and mounts the image through a new device. The first plan was to shut down, unmount and mount again. That has three problems, which the fence solves together:
+
+- One open file, such as that of `tail -f`, blocks the unmount. A lazy unmount would leave two file systems that can write to one image.
+- A later agent cannot ask whether a file system is shut down, but it can read a device's size limit.
+- `disk-error` needs a mechanism too. It is the fence alone.
+
+Each `unshare --mount` on the machine copies a fleet's mounts, and would keep their devices. Removing the mount point's directory detaches those copies.
+
+## False results that were found
+
+| Run | Result | Cause | Fix |
+|---|---|---|---|
+| PostgreSQL, `fsync=off` | `unknown`: no commit after the fault | Volumes were synced at first readiness, but the table is created later, and was lost | The coordinator has the volumes synced after the set-up |
+| PostgreSQL, safe, 1 of 5 seeds | Exit 4: "pre-existing shared memory block (key 11) is still in use" | The System V key is the data directory's inode, which is 11 on every volume. A starting node attaches to the others' segments to examine them | An IPC namespace for each start. Random inode numbers would only make it rarer |
+
+Three more were found by reasoning, and have tests:
+
+- PostgreSQL logs a failed write of its WAL as an aborted child, which is a crash pattern. Crash patterns are ignored while a fault allows exits.
+- A node that fills its volume would fail `node-exits`. The workload ends at 10% free, and an exit then is not judged. Growing the volume was rejected: a full host disk would still need this rule.
+- A write that fails just before the heal of `disk-full` can end the server just after it. The heal waits 3 s with exits allowed. Always restarting the node would need no such time, but would never test a server's own recovery.
+
+## Smaller decisions
+
+- **Logs are synced before a power loss,** because they explain the result. That commits ext4's journal, as any fsync does, and writes no other file's pages. Copying them out would cost their whole size in each fault.
+- **The canary is compared by content.** In a test, an append that was never synced came back as NUL bytes: ext4 had committed the new length alone.
+- **Space is reserved after `mkfs.ext4`,** and again before each start, because a kept image is trimmed at the end of a run.
+- **`skipped-fsync` is a seccomp filter** on the thread that writes the Raft log. Ratis's "unsafe flush" still syncs a moment later, so by its design it would lose a write only in a race. A filter on the whole process would also hit RocksDB, whose corruption gives an exit and no proof.
