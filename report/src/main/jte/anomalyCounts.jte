@@ -3,7 +3,7 @@
 @import java.util.List
 @param List<AnomalyTotal> totals
 @if(!totals.isEmpty())
-  <div class="scroll">
+  <div class="scroll tall">
     <table id="anomaly-counts">
       <thead><tr><th>Type</th><th>Total</th><th>By the node of the write</th><th>By kinds of edge</th></tr></thead>
       <tbody>

@@ -14,10 +14,10 @@
       @endfor
     </section>
   @endif
+  @template.models(page = page)
   @if(page.report().isRun())
     @template.context(report = page.report())
   @endif
-  @template.models(page = page)
   @if(!page.report().listClusters().isEmpty())
     @template.clusters(clusters = page.report().listClusters())
   @endif

@@ -71,10 +71,14 @@ public record AnomalyTotal(AnomalyType type, long count, boolean exact, List<Gro
 
     /** {@code intervalSeconds} is a power of 2. */
     private static long countIntervals(AnomalyCount count, long intervalSeconds) {
-      return count.countsBySecond().keySet().stream()
-          .map(second -> second & -intervalSeconds)
-          .distinct()
-          .count();
+      long intervalCount = 0;
+      long previousStart = -1;
+      for (long second : count.countsBySecond().keySet()) {
+        long start = second & -intervalSeconds;
+        intervalCount += start == previousStart ? 0 : 1;
+        previousStart = start;
+      }
+      return intervalCount;
     }
   }
 

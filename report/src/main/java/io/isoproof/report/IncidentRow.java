@@ -3,17 +3,26 @@ package io.isoproof.report;
 import io.isoproof.run.incident.Incident;
 import io.isoproof.run.incident.Incident.Anomalies;
 import io.isoproof.run.schedule.Keywords;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The texts of one incident.
  *
  * @param number from 1
  * @param namesClusters whether the run has several clusters
+ * @param originMillis the wall time from which its times count. Null if no run recorded the history
  */
-public record IncidentRow(int number, Incident incident, boolean namesClusters) {
+public record IncidentRow(
+    int number, Incident incident, boolean namesClusters, @Nullable Long originMillis) {
+  private static final DateTimeFormatter CLOCK_FORMAT =
+      DateTimeFormatter.ofPattern("HH:mm:ss 'UTC'", Locale.ROOT).withZone(ZoneOffset.UTC);
+
   public static final String CAVEAT =
       "A fault at the time of the writes is a correlation, not a proven cause.";
 
@@ -30,13 +39,21 @@ public record IncidentRow(int number, Incident incident, boolean namesClusters) 
         + (nodes.isEmpty() ? "" : " (" + nodes + ")");
   }
 
-  /** Returns when the writes started. */
+  /** Returns when the writes started, and the time of day at which to search the nodes' logs. */
   public String formatPeriod() {
     Long startMillis = incident.startMillis();
     Long endMillis = incident.endMillis();
     return startMillis == null || endMillis == null
         ? "at an unrecorded time"
-        : "between " + formatSeconds(startMillis) + " and " + formatSeconds(endMillis);
+        : "between "
+            + formatSeconds(startMillis)
+            + " and "
+            + formatSeconds(endMillis)
+            + (originMillis == null
+                ? ""
+                : " (from "
+                    + CLOCK_FORMAT.format(Instant.ofEpochMilli(originMillis + startMillis))
+                    + ")");
   }
 
   /** Returns how the writes relate to the faults. A history that no run recorded has none. */

@@ -110,11 +110,15 @@ public interface Report {
   /** Returns the incidents with their numbers, which are the same in every format. */
   default List<IncidentRow> listIncidentRows() {
     boolean namesClusters = !listClusters().isEmpty();
+    Long originMillis =
+        findDetails().map(details -> details.run().workloadStartTimeMillis()).orElse(null);
     List<IncidentRow> rows = new ArrayList<>();
     listIncidents()
         .forEach(
             incident ->
-                rows.add(new IncidentRow(rows.size() + 1, incident.value(), namesClusters)));
+                rows.add(
+                    new IncidentRow(
+                        rows.size() + 1, incident.value(), namesClusters, originMillis)));
     return rows;
   }
 

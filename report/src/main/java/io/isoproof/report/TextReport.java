@@ -4,7 +4,6 @@ import static io.isoproof.report.Formats.formatCount;
 
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.CheckStatistics;
-import io.isoproof.checker.Verdict;
 import io.isoproof.history.Gap;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.outcome.RunOutcome;
@@ -69,7 +68,7 @@ public final class TextReport {
                 formatCount(statistics.failCount()),
                 formatCount(statistics.indeterminateCount())));
     if (!result.violatedModels().not().isEmpty()) {
-      String label = result.verdict() == Verdict.VALID ? "other models" : "models";
+      String label = result.proofs().isEmpty() ? "other models" : "models";
       lines.add(
           "  Weakest "
               + label

@@ -72,7 +72,7 @@ public final class TransactionFacts {
                         + " "
                         + Formats.formatCount(error.countTransactions()))
             .collect(Collectors.joining(", "))
-        + (omittedCount > 0 ? " and " + omittedCount + " more kinds" : "");
+        + (omittedCount > 0 ? " and " + omittedCount + " more" : "");
   }
 
   private static String formatNode(NodeTotal node) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class IncidentReportTest {
-  private static final String FIRST_PERIOD = "between 20.0 s and 22.0 s";
+  private static final String FIRST_PERIOD = "between 20.0 s and 22.0 s (from 08:00:20 UTC)";
   private static final String FIRST_FAULT =
       "during fault 2 (partition (isolate) n1), from 19.0 s to 24.0 s";
 
@@ -98,7 +98,8 @@ class IncidentReportTest {
             .writeReport(directory);
 
     assertThat(TextReport.formatReport(report, null))
-        .contains("Written between 10.0 s and 11.0 s, with no fault at that time\n")
+        .contains(
+            "Written between 10.0 s and 11.0 s (from 08:00:10 UTC), with no fault at that time\n")
         .doesNotContain(IncidentRow.CAVEAT);
   }
 

@@ -129,15 +129,21 @@ final class IntervalGrouper {
    */
   private static void assignEarlierLosses(
       List<CountedInterval> intervals, List<Optional<Disruption>> nearest) {
+    Optional<Disruption> ending = nearest.getLast();
     for (int index = intervals.size() - 2; index >= 0; index--) {
       CountedInterval interval = intervals.get(index);
-      long startMillis = interval.startSecond() * 1000;
-      long endMillis = interval.getEndSecond() * 1000;
-      if (intervals.get(index + 1).startSecond() <= interval.getEndSecond()
-          && nearest.get(index + 1).filter(later -> later.startMillis() > startMillis).isPresent()
-          && nearest.get(index).filter(own -> own.endMillis() >= endMillis).isEmpty()
-          && !isEndOfEarlierLosses(intervals, nearest, index)) {
-        nearest.set(index, nearest.get(index + 1));
+      Optional<Disruption> own = nearest.get(index);
+      if (intervals.get(index + 1).startSecond() > interval.getEndSecond()) {
+        ending = own;
+      } else if (!own.equals(ending)) {
+        if (own.filter(other -> other.endMillis() >= interval.getEndSecond() * 1000).isPresent()
+            || isEndOfEarlierLosses(intervals, nearest, index)) {
+          ending = Optional.empty();
+        } else if (ending
+            .filter(later -> later.startMillis() > interval.startSecond() * 1000)
+            .isPresent()) {
+          nearest.set(index, ending);
+        }
       }
     }
   }

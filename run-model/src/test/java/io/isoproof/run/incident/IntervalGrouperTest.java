@@ -94,6 +94,15 @@ class IntervalGrouperTest {
   }
 
   @Test
+  void lossesThatContinueThroughTheFaultsUntilTheEndAreContinuous() {
+    disruptions.add(createFault(3, "n1", 80, 85));
+    disruptions.add(createFault(4, "n1", 95, 100));
+    addCounts(LOST_WRITE, "n1", 0, 100, 10);
+
+    assertThat(describeIncidents()).containsExactly("0-100 continuous [lost-write 1000]");
+  }
+
+  @Test
   void faultStandsOutFromAContinuousAnomalyOnlyWithAMultipleOfItsRate() {
     addCounts(LOST_UPDATE, "n1", 0, 100, 10);
     addCounts(LOST_UPDATE, "n2", 60, 70, 100);
