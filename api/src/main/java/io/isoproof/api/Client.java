@@ -13,12 +13,20 @@ public interface Client extends AutoCloseable {
   void executeTransaction(Transaction transaction) throws Exception;
 
   /**
-   * Reads up to 1,000 keys for the final sweep. Override it to answer with one query by key: give
-   * each row to {@code scan}, and then call {@link ListScan#finishRows}. Errors are classified as
-   * those of {@link ListScan#getTransaction()}.
+   * Reads up to {@link #getMaxScanKeyCount} keys for the final sweep. Override it to answer with
+   * one query by key: give each row to {@code scan}, and then call {@link ListScan#finishRows}.
+   * Errors are classified as those of {@link ListScan#getTransaction()}.
    */
   default void scanLists(ListScan scan) throws Exception {
     executeTransaction(scan.getTransaction());
+  }
+
+  /**
+   * Returns the most keys that {@link #scanLists} accepts. With 2,000, one call reads a whole range
+   * of the sweep.
+   */
+  default int getMaxScanKeyCount() {
+    return 1_000;
   }
 
   /**

@@ -206,11 +206,17 @@ final class NodeReader {
 
   private void readNextKeys(OpenChunk open) throws InterruptedException {
     int keyCount = hasFailed ? 1 : Math.min(maxKeyCount, open.keys.size() - open.readCount);
+    attempt = new Attempt(keyCount, System.nanoTime());
+    if (!session.tryConnect()) {
+      recordFailure(attempt);
+      return;
+    }
+    keyCount = Math.min(keyCount, session.getMaxScanKeyCount());
     List<MicroOperation> reads =
         TransactionGenerator.createReads(
             open.keys.subList(open.readCount, open.readCount + keyCount));
     long startNanos = System.nanoTime();
-    attempt = new Attempt(keyCount, startNanos);
+    attempt = new Attempt(keyCount, attempt.startNanos());
     Optional<Node> answeringNode = runReads(open, reads);
     if (answeringNode.isEmpty()) {
       recordFailure(attempt);

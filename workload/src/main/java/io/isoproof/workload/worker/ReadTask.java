@@ -32,6 +32,8 @@ final class ReadTask {
             .max()
             .orElseThrow();
     int chunkSize = Math.clamp(MAX_CHUNK_ELEMENT_COUNT / appendsPerKey, 1, MAX_CHUNK_KEY_COUNT);
+    // A range has twice the keys of a chunk whose lists are recorded.
+    int keyCountLimit = chunkSize == MAX_CHUNK_KEY_COUNT ? 2 * chunkSize : chunkSize;
     KeyChunks chunks = new KeyChunks(context.keyLayout, chunkSize, request.digests());
     List<ReadProgress> reads =
         request.reads().stream().map(read -> new ReadProgress(read, chunks)).toList();
@@ -54,7 +56,12 @@ final class ReadTask {
         isCancelled,
         session ->
             new NodeReader(
-                    context, session, assignments.next(), rangeInvocations, chunkSize, isCancelled)
+                    context,
+                    session,
+                    assignments.next(),
+                    rangeInvocations,
+                    keyCountLimit,
+                    isCancelled)
                 ::readKeys);
     rangeInvocations.cancelUnused();
     return TaskResult.ofReads(

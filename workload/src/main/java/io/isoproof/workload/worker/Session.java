@@ -94,6 +94,11 @@ final class Session {
     node = getNode(nodeIndex);
   }
 
+  /** Returns the most keys of one read. Requires an open client. */
+  int getMaxScanKeyCount() {
+    return Math.max(1, Objects.requireNonNull(client).getMaxScanKeyCount());
+  }
+
   /** Returns whether the last client that was opened after {@link #pinToNode} is pinned. */
   boolean isPinned() {
     return readKind == SweepKind.PINNED;

@@ -35,6 +35,8 @@ final class FakePlugin implements DatabasePlugin {
 
   volatile boolean pinsReads;
 
+  volatile int maxScanKeyCount = 1_000;
+
   /** The key whose next read returns an element that nothing appended, or -1. */
   final AtomicLong onceCorruptKey = new AtomicLong(-1);
 
@@ -88,6 +90,11 @@ final class FakePlugin implements DatabasePlugin {
       callListener.accept("executeTransaction");
       interceptor.executeTransaction(transaction);
       applyTransaction(transaction);
+    }
+
+    @Override
+    public int getMaxScanKeyCount() {
+      return maxScanKeyCount;
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.isoproof.history.digest.ListSum;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.RecordingException;
+import io.isoproof.workload.Histograms;
 import io.isoproof.workload.KeySelection;
 import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.ReadResult;
@@ -830,6 +831,25 @@ class WorkerProcessTest {
         .containsExactly(
             new DigestRecord(transaction.id(), Map.of(0, 5L), expectedDigests.digests().getFirst())
                 .encodeJson());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1_000, 2_000})
+  void readsAreAsLargeAsTheClientAllows(int maxKeyCount) throws Exception {
+    plugin.pinsReads = true;
+    plugin.maxScanKeyCount = maxKeyCount;
+    KeySelection.Older range = prepareDigest();
+    AtomicInteger largestKeyCount = new AtomicInteger();
+    plugin.interceptor =
+        transaction ->
+            largestKeyCount.accumulateAndGet(transaction.getOperations().size(), Math::max);
+
+    ReadResult result = readKeys(1, range);
+
+    assertThat(largestKeyCount).hasValue(Math.min(maxKeyCount, 1_999));
+    assertThat(writer.digests).hasSize(1);
+    assertThat(Histograms.decodeHistogram(result.timing().latencies()).getTotalCount())
+        .isEqualTo(1 + Math.ceilDiv(1_999, maxKeyCount));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.isoproof.api.ReadPattern;
 import io.isoproof.api.Transaction;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.ScanCodec;
+import io.isoproof.databases.reference.protocol.TransactionCodec;
 import io.netty.buffer.ByteBufUtil;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +55,11 @@ record PinnedClient(NodeConnection connection, Duration timeout) implements Clie
                 reply -> ByteBufUtil.getBytes(reply.body()))
             .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     ScanCodec.decodeLists(lists, reads);
+  }
+
+  @Override
+  public int getMaxScanKeyCount() {
+    return TransactionCodec.MAX_OPERATION_COUNT;
   }
 
   @Override

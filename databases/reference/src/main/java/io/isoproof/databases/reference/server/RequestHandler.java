@@ -8,6 +8,7 @@ import io.isoproof.databases.reference.replication.Replica;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -146,9 +147,13 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
         .whenComplete(
             (lists, error) -> {
               if (error == null) {
-                Channel channel = context.channel();
-                channel.writeAndFlush(
-                    Frames.createFrame(channel, requestId, Frames.OK).writeBytes(lists));
+                // The event loop copies heap buffers into memory that it reuses.
+                context
+                    .channel()
+                    .writeAndFlush(
+                        Unpooled.wrappedBuffer(
+                            Unpooled.buffer().writeLong(requestId).writeByte(Frames.OK),
+                            Unpooled.wrappedBuffer(lists)));
               } else {
                 exceptionCaught(context, error);
               }
