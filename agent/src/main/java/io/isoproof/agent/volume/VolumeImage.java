@@ -6,6 +6,7 @@ import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.volume.CLibrary.ErrnoException;
+import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -44,10 +45,11 @@ record VolumeImage(Path file, Path mountPoint) {
     Path directory = Files.createDirectories(Objects.requireNonNull(file.getParent()));
     String hostType = Files.getFileStore(directory).type();
     if (COPY_ON_WRITE_TYPES.contains(hostType)) {
-      throw new IOException(
+      throw createRefusal(
           "%s is on %s, which cannot reserve space for a volume. Use a directory on ext4, XFS or tmpfs"
               .formatted(directory, hostType));
     }
+    requireFreeSpace(directory, byteCount);
     Path newFile = Path.of(file + ".tmp");
     Files.deleteIfExists(newFile);
     try {
@@ -80,16 +82,31 @@ record VolumeImage(Path file, Path mountPoint) {
     reserveSpace(file);
   }
 
-  private static void reserveSpace(Path image) throws IOException {
+  /** An allocation that fails takes all free space first, so the nodes check it one at a time. */
+  private static synchronized void reserveSpace(Path image) throws IOException {
+    String blockCount = Commands.runCommand(List.of("stat", "-c%b", "--", image.toString()));
+    long missingBytes = Files.size(image) - Long.parseLong(blockCount) * 512;
+    requireFreeSpace(Objects.requireNonNull(image.getParent()), missingBytes);
     try (NativeFile content = NativeFile.openForWriting(image)) {
       content.allocateSpace(0, Files.size(image));
     } catch (ErrnoException e) {
-      // A full XFS refuses even a range that is allocated.
-      String blockCount = Commands.runCommand(List.of("stat", "-c%b", "--", image.toString()));
-      if (Long.parseLong(blockCount) * 512 < Files.size(image)) {
+      if (missingBytes > 0) { // A full XFS refuses even a range that is allocated.
         throw e;
       }
     }
+  }
+
+  private static void requireFreeSpace(Path directory, long byteCount) throws IOException {
+    long freeBytes = directory.toFile().getUsableSpace();
+    if (freeBytes < byteCount) {
+      throw createRefusal(
+          "its volume needs %d MiB in %s, where %d MiB are free. Free some space, or lower database.volume-size"
+              .formatted(byteCount >> 20, directory, freeBytes >> 20));
+    }
+  }
+
+  private static IOException createRefusal(String message) {
+    return new RequestFailedException(RequestFailedException.Reason.INVALID_DECLARATION, message);
   }
 
   /** Opens the file system, if it is mounted in this mount namespace. */

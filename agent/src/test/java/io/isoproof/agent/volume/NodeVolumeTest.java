@@ -185,7 +185,7 @@ class NodeVolumeTest {
       volume.prepareStart(true);
       assertThatIOException()
           .isThrownBy(() -> secondVolume.prepareStart(true))
-          .withMessageContaining("No space left on device");
+          .withMessageContainingAll("needs 32 MiB", "lower database.volume-size");
       assertThatIOException()
           .isThrownBy(() -> Files.write(dataFile, new byte[(int) VOLUME_BYTES]))
           .withMessageContaining("No space left on device");
