@@ -40,5 +40,5 @@ Three more were found by reasoning, and have tests:
 
 - **Logs are synced before a power loss,** because they explain the result. That commits ext4's journal, as any fsync does, and writes no other file's pages. Copying them out would cost their whole size in each fault.
 - **The canary is compared by content.** In a test, an append that was never synced came back as NUL bytes: ext4 had committed the new length alone.
-- **Space is reserved after `mkfs.ext4`,** and again before each start, because a kept image is trimmed at the end of a run.
+- **Space is reserved after `mkfs.ext4`,** and only if it is free: a failed `fallocate` takes all free space for a moment. A kept image is trimmed only when its run is finished, because a node that cannot get its space back in a `heal` would fail `node-exits`.
 - **`skipped-fsync` is a seccomp filter** on the thread that writes the Raft log. Ratis's "unsafe flush" still syncs a moment later, so by its design it would lose a write only in a race. A filter on the whole process would also hit RocksDB, whose corruption gives an exit and no proof.

@@ -215,8 +215,8 @@ final class LinuxRunHost implements RunHost {
   }
 
   @Override
-  public void releaseVolumes() throws IOException {
-    processes.getVolumes().releaseVolumes();
+  public void releaseVolumes(boolean mayResume) throws IOException {
+    processes.getVolumes().releaseVolumes(mayResume);
   }
 
   @Override

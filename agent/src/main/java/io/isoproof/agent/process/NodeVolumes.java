@@ -77,10 +77,13 @@ public final class NodeVolumes {
   }
 
   /** Unmounts all volumes, and keeps their images. Fails after all were tried, if one remains. */
-  public void releaseVolumes() throws IOException {
+  public void releaseVolumes(boolean mayResume) throws IOException {
     List<String> failures = new ArrayList<>();
     for (NodeVolume volume : volumesByNode.values()) {
       try {
+        if (!mayResume) {
+          volume.trimVolume();
+        }
         volume.releaseVolume(false);
       } catch (IOException e) {
         failures.add(String.valueOf(e.getMessage()));

@@ -408,7 +408,7 @@ final class ActiveRun {
         LOGGER.info("Ending run {}", getAssignment().runId());
         RunCompletion completion = endedRuns.addEnd(end.get()).completion();
         statuses = healAndStop(!end.get().leaveNodesRunning(), deleteNodeData);
-        releaseMachine(!end.get().leaveNodesRunning());
+        releaseMachine(!end.get().leaveNodesRunning(), completion);
         if (completion != RunCompletion.UNFINISHED) {
           deleteWatermarks();
         }
@@ -489,7 +489,7 @@ final class ActiveRun {
     }
   }
 
-  private void releaseMachine(boolean areNodesStopped) {
+  private void releaseMachine(boolean areNodesStopped, RunCompletion completion) {
     reportSender.stopReports();
     boolean clean = !supervisor.hasLiveProcess() && faults.getActiveFaults().isEmpty();
     try {
@@ -500,7 +500,7 @@ final class ActiveRun {
     }
     try {
       if (areNodesStopped || !supervisor.hasLiveProcess()) {
-        runHost.releaseVolumes();
+        runHost.releaseVolumes(completion == RunCompletion.UNFINISHED);
       }
     } catch (IOException e) {
       LOGGER.error("Cannot release the nodes' volumes: {}", e.getMessage());

@@ -99,8 +99,12 @@ public interface RunHost {
   /** Collects the log files of the named nodes, then optionally deletes their data. */
   void archiveNodes(List<String> names, boolean deleteData);
 
-  /** Unmounts the volumes of the stopped nodes, and fails if a loop device remains. */
-  default void releaseVolumes() throws IOException {}
+  /**
+   * Unmounts the volumes of the stopped nodes, and fails if a loop device remains.
+   *
+   * @param mayResume whether the nodes may start again, and so keep their reserved space
+   */
+  default void releaseVolumes(boolean mayResume) throws IOException {}
 
   /**
    * Records the end of the run.

@@ -270,35 +270,35 @@ public final class NodeVolume {
                 && !Impairment.FAILING.isPresentOn(fileSystem));
   }
 
-  /**
-   * Unmounts the volume, and fails if its loop device remains. The node must be down.
-   *
-   * @param deleteData whether the image is deleted. Otherwise it only gives up its free space.
-   */
-  public void releaseVolume(boolean deleteData) throws IOException {
+  /** Gives up the reserved space that holds no data. The node must be down. A failure is logged. */
+  public void trimVolume() {
+    try {
+      restoreVolume();
+      syncFiles();
+      useFileSystem(MountedFileSystem::trimFreeSpace);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot trim {}: {}", image.file(), e.getMessage());
+    }
+  }
+
+  /** Unmounts the volume, and fails if its loop device remains. The node must be down. */
+  public void releaseVolume(boolean deleteImage) throws IOException {
     runLocked(
         () -> {
-          if (image.isAttached()) {
-            prepareRelease(deleteData);
+          try {
+            if (image.isAttached()) {
+              // A frozen file system without a mount can be thawed only through a new one.
+              restoreVolume();
+              syncFiles();
+            }
+          } catch (IOException e) {
+            LOGGER.warn("Cannot restore {}: {}", image.file(), e.getMessage());
           }
           image.unmountImage();
           image.awaitDetachment();
-          if (deleteData) {
+          if (deleteImage) {
             DurableFiles.deleteRecursively(getImageDirectory());
           }
         });
-  }
-
-  private void prepareRelease(boolean deleteData) {
-    try {
-      // A frozen file system without a mount can be thawed only through a new one.
-      restoreVolume();
-      if (!deleteData) {
-        syncFiles();
-        useFileSystem(MountedFileSystem::trimFreeSpace);
-      }
-    } catch (IOException e) {
-      LOGGER.warn("Cannot sync and trim {}: {}", image.file(), e.getMessage());
-    }
   }
 }

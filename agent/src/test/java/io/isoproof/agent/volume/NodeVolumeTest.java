@@ -138,7 +138,7 @@ class NodeVolumeTest {
   }
 
   @Test
-  void releasedImageKeepsItsDataAndGivesUpItsFreeSpaceUntilTheNextStart() throws IOException {
+  void releasedImageKeepsItsDataAndItsReservedSpaceUnlessItIsTrimmed() throws IOException {
     assertThat(measureAllocatedBytes()).isGreaterThanOrEqualTo(VOLUME_BYTES);
     Files.writeString(dataFile, " and unsynced", StandardOpenOption.APPEND);
 
@@ -146,6 +146,9 @@ class NodeVolumeTest {
 
     assertThat(node.directory).doesNotExist();
     assertThat(LoopDevice.listDevices(node.image)).isEmpty();
+    assertThat(measureAllocatedBytes()).isGreaterThanOrEqualTo(VOLUME_BYTES);
+    node.volume.trimVolume();
+    node.volume.releaseVolume(false);
     assertThat(measureAllocatedBytes()).isLessThan(VOLUME_BYTES / 2);
     node.openInNewAgent().prepareStart(false);
     assertThat(dataFile).hasContent("synced and unsynced");
