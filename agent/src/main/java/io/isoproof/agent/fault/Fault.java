@@ -42,17 +42,22 @@ public sealed interface Fault {
    * A fault for the agents at both ends of each link. The agents of {@link Link#CLIENTS} are those
    * with worker processes.
    *
+   * @param groups have no link in common
    * @param undeclaredPorts each node's ports beyond the declared ones, as its agent has reported
    *     them
    */
   record LinkFault(
       String kind,
       Map<String, String> parameters,
-      List<Link> links,
+      List<LinkGroup> groups,
       Map<String, SortedSet<Integer>> undeclaredPorts)
       implements NetworkFault {
     public LinkFault withUndeclaredPorts(Map<String, SortedSet<Integer>> portsByNode) {
-      return new LinkFault(kind, parameters, links, portsByNode);
+      return new LinkFault(kind, parameters, groups, portsByNode);
+    }
+
+    public List<Link> listLinks() {
+      return groups.stream().flatMap(LinkGroup::streamLinks).toList();
     }
   }
 

@@ -2,9 +2,11 @@ package io.isoproof.agent.fault;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.isoproof.api.FaultParameter;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Which links a partition cuts. */
@@ -47,25 +49,35 @@ public enum PartitionShape {
     };
   }
 
-  /**
-   * Returns whether packets from one node to another are dropped. An index is the node's position
-   * among the {@code targetCount} targets, or -1 for a node that is not a target.
-   */
-  public boolean cutsLink(int senderIndex, int receiverIndex, int targetCount) {
-    if (dividesTargets() && (senderIndex < 0 || receiverIndex < 0)) {
-      return false;
-    }
-    int middle = targetCount / 2;
-    boolean crossesMiddle = (senderIndex < middle) != (receiverIndex < middle);
-    int distance = Math.abs(senderIndex - receiverIndex);
+  /** Returns the links that the shape selects. {@code others} are the nodes that are no targets. */
+  public List<LinkGroup> listLinkGroups(List<String> targets, List<String> others) {
+    int count = targets.size();
+    List<String> firstHalf = targets.subList(0, count / 2);
     return switch (this) {
-      case ISOLATE -> (senderIndex < 0) != (receiverIndex < 0);
-      case HALVES -> crossesMiddle;
-      case BRIDGE -> crossesMiddle && senderIndex != middle && receiverIndex != middle;
-      case RING -> Math.min(distance, targetCount - distance) > Math.ceilDiv(middle, 2);
-      case ONE_WAY -> senderIndex < 0 && receiverIndex >= 0;
-      case CLIENTS -> false;
+      case ISOLATE -> addReverse(new LinkGroup(targets, others));
+      case HALVES -> addReverse(new LinkGroup(firstHalf, targets.subList(count / 2, count)));
+      case BRIDGE -> addReverse(new LinkGroup(firstHalf, targets.subList(count / 2 + 1, count)));
+      case RING -> listRingGroups(targets);
+      case ONE_WAY -> List.of(new LinkGroup(others, targets));
+      case CLIENTS -> addReverse(new LinkGroup(List.of(Link.CLIENTS), targets));
     };
+  }
+
+  private static List<LinkGroup> addReverse(LinkGroup group) {
+    return List.of(group, group.reverse());
+  }
+
+  private static List<LinkGroup> listRingGroups(List<String> targets) {
+    int count = targets.size();
+    int minCutDistance = Math.ceilDiv(count / 2, 2) + 1;
+    List<String> twoRounds = Stream.concat(targets.stream(), targets.stream()).toList();
+    return IntStream.range(0, count)
+        .mapToObj(
+            index ->
+                new LinkGroup(
+                    List.of(targets.get(index)),
+                    twoRounds.subList(index + minCutDistance, index + count - minCutDistance + 1)))
+        .toList();
   }
 
   @JsonValue

@@ -1,10 +1,15 @@
 package io.isoproof.agent.network;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +47,46 @@ record DropRule(
     return portsByRule.entrySet().stream()
         .map(entry -> entry.getKey().appendCondition(entry.getValue().toString()))
         .toList();
+  }
+
+  /**
+   * Merges the rules that differ only in their destinations, and then only in their sources, into
+   * rules whose addresses are nftables sets. Two groups of nodes then need one rule a direction.
+   */
+  static List<DropRule> mergeAddresses(List<DropRule> rules) {
+    return mergeField(
+        mergeField(
+            rules,
+            DropRule::destination,
+            (rule, value) -> new DropRule(rule.hook, rule.source, value, rule.condition)),
+        DropRule::source,
+        (rule, value) -> new DropRule(rule.hook, value, rule.destination, rule.condition));
+  }
+
+  private static List<DropRule> mergeField(
+      List<DropRule> rules,
+      Function<DropRule, @Nullable String> getter,
+      BiFunction<DropRule, @Nullable String, DropRule> setter) {
+    List<DropRule> merged = new ArrayList<>();
+    Map<DropRule, Set<String>> addressesByRule = new LinkedHashMap<>();
+    for (DropRule rule : rules) {
+      String address = getter.apply(rule);
+      if (address == null) {
+        merged.add(rule);
+      } else {
+        // A set has addresses of one family.
+        addressesByRule
+            .computeIfAbsent(
+                setter.apply(rule, address.contains(":") ? "ip6" : "ip"), _ -> new TreeSet<>())
+            .add(address);
+      }
+    }
+    addressesByRule.forEach(
+        (rule, addresses) -> {
+          String list = String.join(", ", addresses);
+          merged.add(setter.apply(rule, addresses.size() == 1 ? list : "{ " + list + " }"));
+        });
+    return merged;
   }
 
   private DropRule appendCondition(String suffix) {

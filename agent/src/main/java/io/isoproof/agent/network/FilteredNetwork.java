@@ -57,6 +57,7 @@ final class FilteredNetwork implements Network {
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
 
   private final RunAssignment run;
+  private final NodeAddresses addresses;
   private final Supplier<RecorderPlacement> recorderPlacement;
   private final Topology topology;
   private final PacketFilter filter;
@@ -68,6 +69,7 @@ final class FilteredNetwork implements Network {
 
   FilteredNetwork(Supplier<RunAssignment> currentRun, Topology topology, PacketFilter filter) {
     run = currentRun.get();
+    addresses = new NodeAddresses(run);
     recorderPlacement =
         () -> RecorderPlacement.parseAddresses(currentRun.get().recorderAddresses());
     this.topology = topology;
@@ -167,7 +169,7 @@ final class FilteredNetwork implements Network {
     for (String name : plan.listEndpointNames()) {
       NodeProcess process = processesByNode.get(name);
       if (process != null) {
-        new RuleCoverage(topology, run.getNode(name))
+        new RuleCoverage(topology, addresses.getNode(name))
             .confirmProcesses(process.listProcesses(table));
       }
     }
@@ -206,7 +208,8 @@ final class FilteredNetwork implements Network {
         fault.undeclaredPorts().values().stream().flatMap(Set::stream).toList());
     Set<DropRule> rules = new LinkedHashSet<>();
     Link localLink = null;
-    for (Link link : fault.links()) {
+    List<Link> links = fault.listLinks();
+    for (Link link : links) {
       if (rules.addAll(topology.createLinkRules(link, fault.undeclaredPorts()))
           && localLink == null) {
         localLink = link;
@@ -216,14 +219,15 @@ final class FilteredNetwork implements Network {
       throw new IOException("none of the links has an end on this machine");
     }
     Route route = createRoute(topology.canInitiate(localLink) ? localLink : localLink.reverse());
-    return new Plan(List.copyOf(rules), route, fault.links(), fault.undeclaredPorts());
+    return new Plan(List.copyOf(rules), route, links, fault.undeclaredPorts());
   }
 
   private Route createRoute(Link link) throws IOException {
     return new Route(
         link.from(),
         link.to(),
-        new InetSocketAddress(run.resolveNodeHost(link.to()), run.getNode(link.to()).port()));
+        new InetSocketAddress(
+            addresses.resolveHost(link.to()), addresses.getNode(link.to()).port()));
   }
 
   private Plan planRecorderPartition(List<String> workerNames) throws IOException {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -44,12 +45,13 @@ final class NamespaceTopology implements Topology {
           "-ec",
           "cd /proc/sys/net/ipv4/conf; for file in */rp_filter */arp_ignore; do echo 0 >$file; done");
 
-  private final RunAssignment run;
+  private final NodeAddresses addresses;
   private final Path directory;
+  private final Set<String> nodesWithNamespace = ConcurrentHashMap.newKeySet();
   private final Map<String, String> workerAddresses = new ConcurrentHashMap<>();
 
   NamespaceTopology(RunAssignment run, Path stateDirectory) throws IOException {
-    this.run = run;
+    addresses = new NodeAddresses(run);
     this.directory = Files.createDirectories(stateDirectory.resolve("namespaces"));
     IpCommand.runBatch(
         List.of(
@@ -66,7 +68,7 @@ final class NamespaceTopology implements Topology {
 
   @Override
   public List<String> prepareNode(Node node) throws IOException {
-    if (IpCommand.runBatch(List.of("route show " + run.resolveNodeHost(node.name()) + "/32"))
+    if (IpCommand.runBatch(List.of("route show " + addresses.resolveHost(node.name()) + "/32"))
         .isEmpty()) {
       createNamespace(node);
     }
@@ -77,7 +79,7 @@ final class NamespaceTopology implements Topology {
 
   /** The route to the node is added last, so it shows that the setup is complete. */
   private void createNamespace(Node node) throws IOException {
-    String host = run.resolveNodeHost(node.name());
+    String host = addresses.resolveHost(node.name());
     String device = "veth" + node.index();
     Path file = directory.resolve(node.name());
     if (!Files.exists(file)) {
@@ -121,7 +123,10 @@ final class NamespaceTopology implements Topology {
 
   @Override
   public boolean hasSender(String name) {
-    return workerAddresses.containsKey(name) || Files.exists(directory.resolve(name));
+    if (!nodesWithNamespace.contains(name) && Files.exists(directory.resolve(name))) {
+      nodesWithNamespace.add(name);
+    }
+    return nodesWithNamespace.contains(name) || workerAddresses.containsKey(name);
   }
 
   @Override
@@ -132,13 +137,13 @@ final class NamespaceTopology implements Topology {
       return List.of();
     }
     if (fromClients) {
-      return List.of(new DropRule(Hook.OUTPUT, null, run.resolveNodeHost(link.to()), ""));
+      return List.of(new DropRule(Hook.OUTPUT, null, addresses.resolveHost(link.to()), ""));
     }
-    String source = run.resolveNodeHost(link.from());
+    String source = addresses.resolveHost(link.from());
     return List.of(
         link.to().equals(Link.CLIENTS)
             ? new DropRule(Hook.INPUT, source, CLIENT_ADDRESS, "")
-            : new DropRule(Hook.FORWARD, source, run.resolveNodeHost(link.to()), ""));
+            : new DropRule(Hook.FORWARD, source, addresses.resolveHost(link.to()), ""));
   }
 
   @Override

@@ -115,7 +115,7 @@ public final class NftablesFilter implements PacketFilter {
               .formatted(table, discardChain));
     }
     script.add("add rule %s %s drop".formatted(table, discardChain));
-    for (DropRule rule : DropRule.mergePorts(rules)) {
+    for (DropRule rule : DropRule.mergeAddresses(DropRule.mergePorts(rules))) {
       script.add(
           String.join(
               " ",

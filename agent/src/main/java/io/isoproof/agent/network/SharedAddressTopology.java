@@ -38,6 +38,7 @@ final class SharedAddressTopology implements Topology {
   private static final long FIRST_NODE_MARK = 0x1500_0000;
 
   private final RunAssignment run;
+  private final NodeAddresses addresses;
   private final int portCount;
   private final long firstGroupId;
 
@@ -61,6 +62,7 @@ final class SharedAddressTopology implements Topology {
       NftablesFilter filter)
       throws IOException {
     this.run = run;
+    addresses = new NodeAddresses(run);
     this.portCount = portCount;
     this.firstGroupId = firstGroupId;
     this.filter = filter;
@@ -217,7 +219,7 @@ final class SharedAddressTopology implements Topology {
             new DropRule(
                 Hook.OUTPUT,
                 null,
-                run.resolveNodeHost(link.to()),
+                addresses.resolveHost(link.to()),
                 condition,
                 formatPorts(link.to(), undeclaredPorts)));
       }
@@ -235,7 +237,7 @@ final class SharedAddressTopology implements Topology {
         rules.add(
             new DropRule(
                 Hook.INPUT,
-                run.resolveNodeHost(link.from()),
+                addresses.resolveHost(link.from()),
                 null,
                 portMatch + condition,
                 formatPorts(link.from(), undeclaredPorts)));
@@ -256,7 +258,7 @@ final class SharedAddressTopology implements Topology {
     requireOwnIdentity(initiator);
     return List.of(
         "ct mark "
-            + (FIRST_NODE_MARK + run.getNode(initiator).index())
+            + (FIRST_NODE_MARK + addresses.getNode(initiator).index())
             + formatPortMatch(portField));
   }
 
@@ -268,7 +270,7 @@ final class SharedAddressTopology implements Topology {
 
   private String formatPorts(String nodeName, Map<String, SortedSet<Integer>> undeclaredPorts)
       throws IOException {
-    int port = run.getNode(nodeName).port();
+    int port = addresses.getNode(nodeName).port();
     return joinPorts(
         Stream.concat(
             Stream.of(formatRange(port, port + portCount - 1)),

@@ -4,7 +4,6 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,10 +141,5 @@ public record RunAssignment(
   public Node getNode(String name) throws IOException {
     return findNode(name)
         .orElseThrow(() -> new IOException("Run " + runId() + " has no node named " + name));
-  }
-
-  /** Returns the numeric IP address of node {@code name}. */
-  public String resolveNodeHost(String name) throws IOException {
-    return InetAddress.getAllByName(getNode(name).host())[0].getHostAddress();
   }
 }

@@ -1,9 +1,8 @@
 package io.isoproof.coordinator.fault;
 
-import static java.util.Objects.requireNonNull;
-
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.run.schedule.FaultSpecification;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,9 +11,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Splits a fault with resolved targets into the part that each agent applies.
@@ -31,10 +30,10 @@ public record FaultTranslator(
     Map<String, String> parameters = fault.parameters();
     if (fault.affectsNodeLinks()) {
       return createParts(
-          groupLinks(fault), links -> new Fault.LinkFault(kind, parameters, links, Map.of()));
+          groupLinks(fault), groups -> new Fault.LinkFault(kind, parameters, groups, Map.of()));
     }
     return createParts(
-        groupTargets(fault),
+        groupByAgent(fault.targets()),
         names ->
             fault.impairsLinks()
                 ? new Fault.RecorderPartition(kind, parameters, names)
@@ -48,78 +47,63 @@ public record FaultTranslator(
     return parts;
   }
 
-  private Map<String, List<String>> groupTargets(FaultSpecification fault) {
-    return fault.targets().stream()
+  /** Gives each affected link to the agents at both of its ends, once. */
+  private Map<String, List<LinkGroup>> groupLinks(FaultSpecification fault) {
+    Map<String, List<LinkGroup>> groupsByAgent = new HashMap<>();
+    BiConsumer<String, LinkGroup> addGroup =
+        (agent, group) -> {
+          if (hasLinks(group)) {
+            groupsByAgent.computeIfAbsent(agent, _ -> new ArrayList<>()).add(group);
+          }
+        };
+    for (LinkGroup group : listLinkGroups(fault)) {
+      Map<String, List<String>> sendersByAgent = groupByAgent(group.senders());
+      List<String> senders = group.senders().stream().filter(this::isReachable).toList();
+      List<String> receivers = group.receivers().stream().filter(this::isReachable).toList();
+      sendersByAgent.forEach(
+          (agent, ownSenders) -> addGroup.accept(agent, new LinkGroup(ownSenders, receivers)));
+      groupByAgent(receivers)
+          .forEach(
+              (agent, ownReceivers) -> {
+                List<String> otherSenders = senders;
+                if (sendersByAgent.containsKey(agent)) {
+                  otherSenders = new ArrayList<>(senders);
+                  otherSenders.removeAll(Set.copyOf(sendersByAgent.get(agent)));
+                }
+                addGroup.accept(agent, new LinkGroup(otherSenders, ownReceivers));
+              });
+    }
+    return groupsByAgent;
+  }
+
+  private static boolean hasLinks(LinkGroup group) {
+    return !group.senders().isEmpty()
+        && !group.receivers().isEmpty()
+        && !(group.senders().size() == 1 && group.senders().equals(group.receivers()));
+  }
+
+  private List<LinkGroup> listLinkGroups(FaultSpecification fault) {
+    List<String> targets = fault.targets();
+    List<String> others = new ArrayList<>(nodeNames);
+    others.removeAll(Set.copyOf(targets));
+    return fault
+        .findShape()
+        .map(shape -> shape.listLinkGroups(targets, others))
+        .orElseGet(
+            () -> List.of(new LinkGroup(targets, nodeNames), new LinkGroup(others, targets)));
+  }
+
+  private boolean isReachable(String name) {
+    return name.equals(Link.CLIENTS) || agentByProcess.containsKey(name);
+  }
+
+  /** Omits the processes without a reachable agent. */
+  private Map<String, List<String>> groupByAgent(List<String> names) {
+    if (names.equals(List.of(Link.CLIENTS))) {
+      return clientAgents.stream().collect(Collectors.toMap(agent -> agent, _ -> names));
+    }
+    return names.stream()
         .filter(agentByProcess::containsKey)
         .collect(Collectors.groupingBy(agentByProcess::get));
-  }
-
-  /** Gives each affected link to the agents at both of its ends. */
-  private Map<String, List<Link>> groupLinks(FaultSpecification fault) {
-    Map<String, List<Link>> linksByAgent = new HashMap<>();
-    Function<String, List<Link>> linksOfProcess =
-        name -> linksByAgent.computeIfAbsent(agentByProcess.get(name), _ -> new ArrayList<>());
-    if (fault.affectsClientLinks()) {
-      addClientLinks(fault, linksByAgent);
-    } else {
-      addNodeLinks(fault, linksOfProcess);
-    }
-    linksByAgent.values().removeIf(List::isEmpty);
-    return linksByAgent;
-  }
-
-  private void addClientLinks(FaultSpecification fault, Map<String, List<Link>> linksByAgent) {
-    groupTargets(fault)
-        .forEach(
-            (nodeAgent, nodes) -> {
-              List<Link> links =
-                  nodes.stream()
-                      .map(node -> new Link(Link.CLIENTS, node))
-                      .flatMap(link -> Stream.of(link, link.reverse()))
-                      .toList();
-              Stream.concat(Stream.of(nodeAgent), clientAgents.stream())
-                  .distinct()
-                  .forEach(
-                      agent ->
-                          linksByAgent
-                              .computeIfAbsent(agent, _ -> new ArrayList<>())
-                              .addAll(links));
-            });
-  }
-
-  private record Endpoint(String name, String agent, int targetIndex, List<Link> agentLinks) {}
-
-  private void addNodeLinks(FaultSpecification fault, Function<String, List<Link>> linksOfProcess) {
-    List<Endpoint> endpoints =
-        nodeNames.stream()
-            .filter(agentByProcess::containsKey)
-            .map(
-                name ->
-                    new Endpoint(
-                        name,
-                        requireNonNull(agentByProcess.get(name)),
-                        fault.targets().indexOf(name),
-                        linksOfProcess.apply(name)))
-            .toList();
-    for (Endpoint sender : endpoints) {
-      for (Endpoint receiver : endpoints) {
-        if (affectsLink(fault, sender.targetIndex(), receiver.targetIndex())) {
-          Link link = new Link(sender.name(), receiver.name());
-          sender.agentLinks().add(link);
-          if (!receiver.agent().equals(sender.agent())) {
-            receiver.agentLinks().add(link);
-          }
-        }
-      }
-    }
-  }
-
-  /** Equal indexes mean the same target, or two nodes that are both not targets. */
-  private static boolean affectsLink(FaultSpecification fault, int senderIndex, int receiverIndex) {
-    return senderIndex != receiverIndex
-        && fault
-            .findShape()
-            .map(shape -> shape.cutsLink(senderIndex, receiverIndex, fault.targets().size()))
-            .orElse(true);
   }
 }

@@ -15,6 +15,7 @@ import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -106,6 +107,12 @@ record FaultResolver(
     if (selector == TargetSelector.PRIMARIES) {
       if (!primaries.isEmpty() && !selectsWholeCluster(fault, primaries)) {
         return fault.withTargets(selector, primaries);
+      }
+      selector = TargetSelector.ONE;
+    } else if (selector == TargetSelector.SECONDARIES) {
+      List<String> secondaries = new ArrayList<>(listCandidates(fault.role(), fault));
+      if (secondaries.removeAll(Set.copyOf(primaries)) && !secondaries.isEmpty()) {
+        return fault.withTargets(selector, List.copyOf(secondaries));
       }
       selector = TargetSelector.ONE;
     }

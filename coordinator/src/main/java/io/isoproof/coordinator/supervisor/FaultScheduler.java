@@ -15,7 +15,6 @@ import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
-import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -66,7 +65,7 @@ public final class FaultScheduler {
   private final Map<Integer, PrimarySearch> primarySearchByIndex = new HashMap<>();
   private final Map<String, Long> contactMillisByNode = new HashMap<>();
   private final Throttle planningThrottle;
-  private final SkippedKinds skippedKinds = new SkippedKinds();
+  private final SkippedKinds skippedKinds;
 
   /** The faults that were started, skipped or missed. */
   private final BitSet handledIndexes = new BitSet();
@@ -84,6 +83,7 @@ public final class FaultScheduler {
       Supplier<Map<String, String>> movableProcessAgents) {
     this.context = context;
     this.nodes = nodes;
+    skippedKinds = new SkippedKinds(context.getConfiguration().faults().concurrency() > 1);
     planningThrottle = context.createThrottle(PLANNING_INTERVAL);
     List<FaultRecord> loggedFaults = predecessorLog.getLoggedFaults();
     schedule = context.getConfiguration().generateSchedule();
@@ -463,7 +463,7 @@ public final class FaultScheduler {
 
   /** Returns empty while the fault at {@code index} waits for an answer about the primaries. */
   private Optional<List<String>> pollPrimaries(int index) {
-    return selectFault(index).selector() == TargetSelector.PRIMARIES
+    return selectFault(index).selector().dependsOnPrimaries()
         ? primarySearchByIndex
             .computeIfAbsent(
                 index,

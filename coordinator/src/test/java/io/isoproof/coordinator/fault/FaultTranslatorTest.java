@@ -3,7 +3,7 @@ package io.isoproof.coordinator.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.fault.PartitionShape;
 import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultType;
@@ -13,6 +13,7 @@ import io.isoproof.run.schedule.TargetSelector;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,7 +50,7 @@ class FaultTranslatorTest {
   void shapeCutsExactlyItsLinks(PartitionShape shape, String targets, String expectedLinks) {
     assertThat(
             translator.translateFault(createPartition(shape, targets)).values().stream()
-                .flatMap(part -> ((Fault.LinkFault) part).links().stream())
+                .flatMap(part -> ((Fault.LinkFault) part).listLinks().stream())
                 .map(link -> (link.from() + link.to()).replace("n", ""))
                 .distinct())
         .containsExactlyInAnyOrder(expectedLinks.split(" "));
@@ -58,10 +59,11 @@ class FaultTranslatorTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 5, 6, 7, 8, 9, 100})
   void ringLeavesEachNodeAMajorityButNotAllNodes(int nodeCount) {
+    List<String> names = IntStream.range(0, nodeCount).mapToObj(index -> "n" + index).toList();
     long reachableCount =
-        IntStream.range(0, nodeCount)
-            .filter(peer -> !PartitionShape.RING.cutsLink(1, peer, nodeCount))
-            .count();
+        nodeCount
+            - PartitionShape.RING.listLinkGroups(names, List.of()).get(1).streamLinks().count();
+
     assertThat(reachableCount).isBetween(nodeCount / 2 + 1L, nodeCount - 1L);
   }
 
@@ -74,8 +76,34 @@ class FaultTranslatorTest {
             new Fault.LinkFault(
                 "packet-loss",
                 Map.of("loss-percent", "20"),
-                List.of(new Link("n1", "n3"), new Link("n3", "n1")),
+                List.of(
+                    new LinkGroup(List.of("n1"), List.of("n3")),
+                    new LinkGroup(List.of("n3"), List.of("n1"))),
                 Map.of()));
+  }
+
+  /** A link in two groups would lose packets twice. */
+  @Test
+  void agentGetsEachLinkOnceAndNoneOfANodeToItself() {
+    Fault part = translator.translateFault(createFault(FaultTypes.PACKET_LOSS, "n1 n3")).get("a");
+
+    assertThat(((Fault.LinkFault) part).listLinks())
+        .map(link -> (link.from() + link.to()).replace("n", ""))
+        .containsExactlyInAnyOrder("12 13 14 15 21 23 31 32 41 51".split(" "));
+  }
+
+  @Test
+  void halvesOnOneMachineAreTwoGroups() {
+    List<String> names = IntStream.range(0, 200).mapToObj(index -> "n" + index).toList();
+    LinkGroup halves = new LinkGroup(names.subList(0, 100), names.subList(100, 200));
+
+    Fault part =
+        new FaultTranslator(
+                names, Set.of(), names.stream().collect(Collectors.toMap(name -> name, _ -> "a")))
+            .translateFault(createPartition(PartitionShape.HALVES, String.join(" ", names)))
+            .get("a");
+
+    assertThat(((Fault.LinkFault) part).groups()).containsExactly(halves, halves.reverse());
   }
 
   @Test

@@ -28,7 +28,7 @@ final class RandomSchedule implements AutoCloseable {
     /** Also a reader beside each node. */
     WITH_READERS,
 
-    /** Also faults that impair a node. */
+    /** Also faults that impair a node, and random faults that overlap. */
     WITH_IMPAIRMENTS
   }
 
@@ -43,6 +43,7 @@ final class RandomSchedule implements AutoCloseable {
   private final boolean hasAllDimensions;
   private final boolean usesReaders;
   private final boolean impairsNodes;
+  private final int faultConcurrency;
   private final int clusterCount;
   private final ScheduleVariation variation;
   private final SimulatedFleet fleet;
@@ -56,6 +57,8 @@ final class RandomSchedule implements AutoCloseable {
     hasAllDimensions = dimensions.compareTo(Dimensions.ALL) >= 0;
     usesReaders = dimensions.compareTo(Dimensions.WITH_READERS) >= 0 && seed % 4 == 1;
     impairsNodes = dimensions.compareTo(Dimensions.WITH_IMPAIRMENTS) >= 0 && seed % 5 == 2;
+    faultConcurrency =
+        dimensions.compareTo(Dimensions.WITH_IMPAIRMENTS) >= 0 && seed % 7 == 3 ? 2 : 1;
     simulator = new Simulator(seed);
     variation =
         dimensions != Dimensions.BASIC
@@ -100,7 +103,11 @@ final class RandomSchedule implements AutoCloseable {
     }
     SimulatedRun run =
         new RandomTest(simulator, fleet, clusterCount, variation)
-            .startRun(seed, /* rotatesShapes= */ hasAllDimensions && seed % 3 == 0, impairsNodes);
+            .startRun(
+                seed,
+                /* rotatesShapes= */ hasAllDimensions && seed % 3 == 0,
+                impairsNodes,
+                faultConcurrency);
     run.usesReaders = usesReaders;
     FailureInjector injector = new FailureInjector(run);
     failureScheduler.accept(run, injector);

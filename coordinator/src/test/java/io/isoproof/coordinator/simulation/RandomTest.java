@@ -38,7 +38,7 @@ record RandomTest(
           SimulatedRun.SHAPE,
           new FixedShape("buckets", 1, 2, 0.7, 4, KeyDistribution.UNIFORM, 0, 4, 4, 2, 1));
 
-  SimulatedRun startRun(long seed, boolean rotatesShapes, boolean impairsNodes) {
+  SimulatedRun startRun(long seed, boolean rotatesShapes, boolean impairsNodes, int concurrency) {
     int durationSeconds = simulator.drawInteger(16, 24) + (variation.isLong() ? 180 : 0);
     List<DatabaseDefect> defects = drawDefects();
     TestConfiguration configuration =
@@ -46,7 +46,7 @@ record RandomTest(
             seed,
             durationSeconds,
             clusterCount * simulator.drawInteger(1, clusterCount == 1 ? 3 : 2),
-            drawFaults(defects, 1_000 * durationSeconds, impairsNodes),
+            drawFaults(defects, 1_000 * durationSeconds, impairsNodes, concurrency),
             clusterCount,
             drawOptions(seed),
             variation.nodeCount());
@@ -170,7 +170,7 @@ record RandomTest(
   }
 
   private ScheduleOptions drawFaults(
-      List<DatabaseDefect> defects, int durationMillis, boolean impairsNodes) {
+      List<DatabaseDefect> defects, int durationMillis, boolean impairsNodes, int concurrency) {
     List<ScheduledFault> fixedFaults = new ArrayList<>();
     if (defects.stream().anyMatch(defect -> defect.expectedKind == RunOutcome.Kind.STUCK_FAULT)) {
       fixedFaults.add(
@@ -215,7 +215,9 @@ record RandomTest(
         !hasLongFault && simulator.drawBoolean(0.7) ? randomFaults : List.of(),
         Duration.ofSeconds(3),
         Duration.ofMillis(1_500),
-        fixedFaults);
+        fixedFaults,
+        false,
+        concurrency);
   }
 
   /** A test file cannot partition a cluster of one node. */

@@ -2,7 +2,6 @@ package io.isoproof.coordinator.simulation;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
-import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
 import io.isoproof.agent.kind.FaultTypes;
@@ -87,7 +86,11 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
             .anyMatch(
                 rule ->
                     rule instanceof Fault.LinkFault fault
-                        && fault.links().contains(new Link(from, to)));
+                        && fault.groups().stream()
+                            .anyMatch(
+                                group ->
+                                    group.senders().contains(from)
+                                        && group.receivers().contains(to)));
   }
 
   boolean cutsFromRecorders(String workerName) {

@@ -121,7 +121,8 @@ public record CellConfiguration(
         options.interval(),
         options.duration(),
         fixedFaults,
-        options.defaultKinds());
+        options.defaultKinds(),
+        options.concurrency());
   }
 
   private boolean concernsClusters(FaultSpecification fault) {

@@ -20,11 +20,13 @@ import java.util.stream.Stream;
 
 /** Parses the {@code faults} section. */
 final class FaultsParser {
-  static final List<String> KEYS = List.of("random", "interval", "duration", "schedule");
+  static final List<String> KEYS =
+      List.of("random", "interval", "duration", "concurrency", "schedule");
   private static final List<String> COMMON_FAULT_KEYS =
       List.of("kind", "role", "target", "cluster");
   private static final List<String> TIME_KEYS = List.of("at", "duration", "skippable");
 
+  private static final int MAX_CONCURRENCY = 10;
   private static final int MAX_RUN_FAULT_COUNT = 1_000_000;
   private static final List<TargetSelector> SELECTORS =
       List.copyOf(EnumSet.complementOf(EnumSet.of(TargetSelector.NAMED)));
@@ -96,7 +98,8 @@ final class FaultsParser {
             section.getList("schedule").stream()
                 .map(entry -> parseScheduledFault(entry, duration))
                 .toList(),
-            defaultKinds);
+            defaultKinds,
+            section.getInteger("concurrency", 1, MAX_CONCURRENCY, 1));
     // A cell has at least one cluster.
     long maxCount =
         Math.min(MAX_RUN_FAULT_COUNT, (long) clusterCount * ScheduleOptions.MAX_CELL_FAULT_COUNT);
@@ -237,7 +240,7 @@ final class FaultsParser {
     }
     List<TargetSelector> selectors =
         SELECTORS.stream()
-            .filter(selector -> role == TargetRole.DATABASE || selector != TargetSelector.PRIMARIES)
+            .filter(selector -> role == TargetRole.DATABASE || !selector.dependsOnPrimaries())
             .toList();
     List<String> keywords = selectors.stream().map(Object::toString).toList();
     List<YamlValue> elements = target.asList();

@@ -167,7 +167,7 @@ public record FaultSpecification(
         + (role == TargetRole.AGENT ? " agent " : " ")
         + String.join(",", targets.subList(0, shownCount))
         + (shownCount < targets.size() ? " and " + (targets.size() - shownCount) + " more" : "")
-        + (selector == TargetSelector.PRIMARIES ? " [primaries]" : "");
+        + (selector.dependsOnPrimaries() ? " [" + selector + "]" : "");
   }
 
   /** A lone parameter needs no name, unless its value is a number without a unit. */

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -30,9 +31,9 @@ public final class ScheduleGenerator {
 
   /**
    * Returns the faults that start within {@code runDuration}, in start order. Targets are resolved
-   * to names, except primaries and the processes of roles that {@code processNames} lacks. A
-   * minority keeps its selector, because processes that are down when it starts replace some of its
-   * names.
+   * to names, except primaries, secondaries and the processes of roles that {@code processNames}
+   * lacks. A minority keeps its selector, because processes that are down when it starts replace
+   * some of its names.
    */
   public static List<ScheduledFault> generateSchedule(
       ScheduleOptions options,
@@ -99,7 +100,9 @@ public final class ScheduleGenerator {
                   .flatMap(cluster -> indexesByCluster.getOrDefault(cluster, List.of()).stream())
                   .sorted()
                   .map(fixedFaults::get)
-                  .toList());
+                  .toList(),
+              options.defaultKinds(),
+              options.concurrency());
       for (ScheduledFault fault :
           generateSchedule(clusterOptions, processNames, runDuration, seeds[clusterIndex])) {
         schedule.add(
@@ -117,20 +120,26 @@ public final class ScheduleGenerator {
   private List<ScheduledFault> generateRandomFaults(ScheduleOptions options, long runMillis) {
     List<ScheduledFault> faults = new ArrayList<>();
     List<FaultSpecification> round = new ArrayList<>(options.randomFaults());
-    long endMillis = 0;
+    FaultBurst burst = new FaultBurst(0, options, processNames);
     while (!round.isEmpty()) {
       int indexInRound = faults.size() % round.size();
       if (indexInRound == 0) {
         Collections.shuffle(round, random);
       }
-      long startMillis = endMillis + drawMillis(options.interval());
-      endMillis = startMillis + drawMillis(options.duration());
-      if (endMillis > runMillis) {
+      Optional<FaultSpecification> overlapping = burst.admitFault(round.get(indexInRound));
+      if (overlapping.isEmpty()) {
+        burst =
+            new FaultBurst(
+                burst.getEndMillis() + drawMillis(options.interval()), options, processNames);
+      }
+      long startMillis = burst.computeNextStartMillis();
+      long durationMillis = drawMillis(options.duration());
+      if (startMillis + durationMillis > runMillis) {
         break;
       }
-      faults.add(
-          new ScheduledFault(
-              startMillis, endMillis - startMillis, resolveTargets(round.get(indexInRound)), true));
+      FaultSpecification fault = resolveTargets(overlapping.orElse(round.get(indexInRound)));
+      faults.add(new ScheduledFault(startMillis, durationMillis, fault, true));
+      burst.addFault(faults.getLast());
     }
     return faults;
   }
@@ -150,7 +159,7 @@ public final class ScheduleGenerator {
       selector = drawSelector(specification);
     }
     List<String> candidates = processNames.get(specification.role());
-    return selector == TargetSelector.PRIMARIES || candidates == null
+    return selector.dependsOnPrimaries() || candidates == null
         ? specification.withTargets(selector, List.of())
         : specification.withTargets(
             selector == TargetSelector.MINORITY ? selector : TargetSelector.NAMED,

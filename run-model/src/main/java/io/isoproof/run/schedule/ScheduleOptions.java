@@ -11,12 +11,13 @@ import java.util.stream.Stream;
 /**
  * The {@code faults} section of a test file.
  *
- * @param randomFaults applied one at a time, in rounds that each contain every entry once
+ * @param randomFaults applied in rounds that each contain every entry once
  * @param interval the mean time between the end of a random fault and the start of the next
  * @param duration the mean duration of a random fault
  * @param fixedFaults applied at their own times, whatever else is active
  * @param defaultKinds whether the test file names no fault, so that a kind which the machines
  *     cannot apply is dropped and not refused
+ * @param concurrency the most random faults that overlap
  */
 public record ScheduleOptions(
     List<FaultSpecification> randomFaults,
@@ -25,7 +26,8 @@ public record ScheduleOptions(
     @JsonSerialize(using = FaultListJson.Serializer.class)
         @JsonDeserialize(using = FaultListJson.Deserializer.class)
         List<ScheduledFault> fixedFaults,
-    boolean defaultKinds) {
+    boolean defaultKinds,
+    int concurrency) {
   /** With {@link #JITTER}, one round of these four faults takes at most 30 s. */
   public static final ScheduleOptions DEFAULT =
       new ScheduleOptions(
@@ -35,7 +37,8 @@ public record ScheduleOptions(
           Duration.ofSeconds(3),
           Duration.ofSeconds(3),
           List.of(),
-          true);
+          true,
+          1);
 
   public static final ScheduleOptions NONE =
       new ScheduleOptions(List.of(), DEFAULT.interval(), DEFAULT.duration(), List.of());
@@ -46,18 +49,25 @@ public record ScheduleOptions(
   /** The largest relative deviation of a random interval or duration from its mean. */
   static final double JITTER = 0.2;
 
+  /** Earlier releases stored no {@code concurrency}. */
+  public ScheduleOptions {
+    concurrency = Math.max(1, concurrency);
+  }
+
   /** Creates the options of a test file that names its faults. */
   public ScheduleOptions(
       List<FaultSpecification> randomFaults,
       Duration interval,
       Duration duration,
       List<ScheduledFault> fixedFaults) {
-    this(randomFaults, interval, duration, fixedFaults, false);
+    this(randomFaults, interval, duration, fixedFaults, false, 1);
   }
 
   /** Returns about how many random faults each cluster gets in {@code runDuration}. */
   public long estimateRandomFaultCount(Duration runDuration) {
-    return randomFaults.isEmpty() ? 0 : runDuration.dividedBy(interval.plus(duration));
+    return randomFaults.isEmpty()
+        ? 0
+        : concurrency * runDuration.dividedBy(interval.plus(duration));
   }
 
   /**
@@ -92,6 +102,7 @@ public record ScheduleOptions(
         interval,
         duration,
         fixedFaults.stream().filter(fault -> filter.test(fault.specification())).toList(),
-        defaultKinds);
+        defaultKinds,
+        concurrency);
   }
 }

@@ -18,16 +18,22 @@ public enum TargetSelector {
   ALL,
   /** The primaries when the fault starts, or one node if the plugin reports none or all. */
   PRIMARIES,
+  /** The other nodes than the primaries, or one node if the plugin reports none or all. */
+  SECONDARIES,
   /** {@link #PRIMARIES} every second time, otherwise {@link #ONE} or {@link #MINORITY}. */
   ANY,
   /** The processes in {@link FaultSpecification#targets()}. */
   NAMED;
 
+  public boolean dependsOnPrimaries() {
+    return this == PRIMARIES || this == SECONDARIES;
+  }
+
   /** Returns a random selection from {@code candidates}, in random order. */
   public List<String> selectTargets(List<String> candidates, Random random) {
     int targetCount =
         switch (this) {
-          case ONE, PRIMARIES, ANY -> 1;
+          case ONE, PRIMARIES, SECONDARIES, ANY -> 1;
           case MINORITY -> Math.max(1, (candidates.size() - 1) / 2);
           case MAJORITY -> candidates.size() / 2 + 1;
           case ALL, NAMED -> candidates.size();

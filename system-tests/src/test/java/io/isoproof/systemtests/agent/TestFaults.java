@@ -2,6 +2,7 @@ package io.isoproof.systemtests.agent;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.fault.LinkGroup;
 import java.util.List;
 import java.util.Map;
 
@@ -10,12 +11,21 @@ final class TestFaults {
   private TestFaults() {}
 
   static Fault.LinkFault createPartition(List<Link> links) {
-    return new Fault.LinkFault("partition", Map.of(), links, Map.of());
+    return new Fault.LinkFault("partition", Map.of(), groupLinks(links), Map.of());
   }
 
   static Fault createPacketLoss(List<Link> links, int lossPercent) {
     return new Fault.LinkFault(
-        "packet-loss", Map.of("loss-percent", Integer.toString(lossPercent)), links, Map.of());
+        "packet-loss",
+        Map.of("loss-percent", Integer.toString(lossPercent)),
+        groupLinks(links),
+        Map.of());
+  }
+
+  private static List<LinkGroup> groupLinks(List<Link> links) {
+    return links.stream()
+        .map(link -> new LinkGroup(List.of(link.from()), List.of(link.to())))
+        .toList();
   }
 
   static Fault createClockOffset(List<String> nodes, long offsetMillis) {
