@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -166,16 +167,34 @@ final class FilteredNetwork implements Network {
   /** Fails unless the rules select the real packets of each local node on the plan's links. */
   private void confirmServers(Plan plan) throws IOException {
     List<ProcessEntry> table = ProcessEntry.readAll();
-    for (String name : plan.listEndpointNames()) {
-      NodeProcess process = processesByNode.get(name);
+    // Each node's namespace has a socket table of its own, which takes milliseconds to read.
+    Optional<String> uncoveredServer =
+        plan.listEndpointNames().stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    Runtime.getRuntime().availableProcessors(),
+                    name -> findUncoveredServer(name, table)))
+            .toList()
+            .stream()
+            .flatMap(Optional::stream)
+            .findFirst();
+
+    Optional<String> problem = uncoveredServer.or(() -> findUnselectedPort(plan));
+    if (problem.isPresent()) {
+      throw new IOException(problem.get());
+    }
+  }
+
+  private Optional<String> findUncoveredServer(String name, List<ProcessEntry> table) {
+    NodeProcess process = processesByNode.get(name);
+    try {
       if (process != null) {
         new RuleCoverage(topology, addresses.getNode(name))
             .confirmProcesses(process.listProcesses(table));
       }
-    }
-    Optional<String> problem = findUnselectedPort(plan);
-    if (problem.isPresent()) {
-      throw new IOException(problem.get());
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
     }
   }
 

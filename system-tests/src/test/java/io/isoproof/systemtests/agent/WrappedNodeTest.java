@@ -195,7 +195,7 @@ class WrappedNodeTest {
               2, new Fault.ProcessFault(FaultTypes.CRASH, N1), AgentFixture.LONG_LEASE));
       waitUntil(
           "the crash is logged",
-          () -> Files.readString(agent.resolveRunFile("agents/n1/undo.jsonl")).contains("Crash"));
+          () -> Files.readString(agent.resolveRunFile("agents/n1/undo.jsonl")).contains("crash"));
       agent.sendWithoutWaiting(new AgentRequest.HealFault(2));
       Thread.sleep(3_000); // The stop is slow.
       Files.createFile(agent.resolveRunFile("nodes/n1/finish"));
