@@ -34,3 +34,12 @@ unfinished cluster and keeps only that evidence. Resuming at a step would need t
 - **Counting every host that had ever failed to read a node.** One lost read from a second machine, and a broken route from the first, blamed a healthy node.
 - **Size.** The first draft had eight classes and 1,300 lines before formatting. Merging the per-node logic and the timeouts brought it to about 1,260 after formatting.
   That is about the size of what it replaces in the coordinator, which had no marker, no second machine and no independent clusters.
+
+## Sealed steps
+
+`ClusterSweep` had grown to 11 states and 24 mutable fields, and nothing said which field belonged to which state. Each state is now a `SweepStep` that owns its fields. What outlives a step is in `SweptCluster`,
+`SweepEvidence` and, from one page of rereads to the next, `Rereads`. A repeated sweep drops those objects instead of resetting fields.
+
+A step names its successor instead of returning it, because a task's result can end the step in the same tick. Returning it from the next poll would have let a timeout overtake that result.
+
+The traces of 450 simulated runs are identical before and after, but for the new progress line. The code is longer: 17 files replace one.

@@ -52,3 +52,50 @@ verdict. Recorders now bound their compaction backlog. Three runs at a load aver
 
 The benchmark has no live checker and no network. It never reproduced the 193 s, so part of that figure belongs
 to the fleet's machines or their tunnel.
+
+## Every key on nine nodes
+
+A night is 127 million reads with the `standard` shape, and 175 million with the rotation. The sweep took 19.4 s of a verdict's 26.8 s on 32 cores, and
+61.5 s on a fleet whose machines were mostly idle (where-the-time-goes.md). It cost 4.3 µs of CPU a read.
+
+### The limit
+
+| Work for one read of 25 elements | Least CPU, µs | How it is counted |
+|---|---|---|
+| The node reads 50 bytes from the page cache, and sends them | 0.1 | `pread`, a checksum, and three copies |
+| The worker decodes them into a new array | 0.11 | A loop alone on one core |
+| The hash | 0.12 | It is part of the history format: a chain of 13 cycles an element, at 2.7 GHz |
+
+That is 42 CPU seconds, or 1.3 s on 32 whole cores. The machines here have two threads on each core, so the limit is nearer 2 s.
+
+### Changes
+
+CPU times are from six cores of a shared machine, where two runs of one build differ by up to 17%. Only the first row's changes were timed together.
+
+| Change | Its gain |
+|---|---|
+| The store keeps 32 keys in one RocksDB record, and a request has one byte for each key instead of seven. No read waits for the recorders: the ranges' invocations have no content, so 1,024 are recorded ahead | 3.5 million keys on three nodes: from 17.5 to 8.8 s. A node's CPU fell from 10.2 to 3.8 s, a worker's from 10.9 to 6.2 s, and a recorder's from 5.7 to 3.1 s |
+| An iterator over eight or more consecutive pages, instead of a `get` for each | In the profiles, from 0.29 to 0.12 µs a key. The benchmark's total did not show it |
+| One request for a range instead of two, if the client declares that | Not timed alone. In a run with short lists, the two network threads took 280 µs a request |
+| Each cluster has 64 sessions, which had been the number for the whole run | With ten clusters, each node had one session |
+| A task lists its recent and excluded keys once, in a plain loop | It had done so for each node, before the first read. In a short run, the nested streams also took 2 of the 3.3 s of the workers' optimizing compiler |
+| The digests are binary inside their JSON, and a running read is not resent | The coordinator had sent 100 MB in one sweep. Not timed |
+| A process sends a batch every 25 ms during the sweep, unless a session waits | Not timed alone |
+| One process reads a share of the recent keys on all nodes, so that a block stores their equal lists once | Not timed |
+
+### What failed
+
+- **Faster decoding.** Four loops, with and without branches, took 107 to 116 ns a list. The allocation and the loop's exit are the cost, not the bytes.
+- **Later compilation.** With `Tier4InvocationThreshold=100000` and `Tier4CompileThreshold=200000`, six cores swept in 30 s instead of 39 s. On 32 cores it was 8.8 and 9.0 s against 8.9 and 8.6 s, so it was dropped. Six cores exaggerate every cost that grows with the time instead of the keys.
+- **Pages of 64 or 128 keys** were rejected on paper. The leader reads single cold keys under its lock, and 32 keys fill the block that it read before.
+
+### What stands in the way
+
+A real run on 32 cores, with 1,600 workers in 16 processes and 52 million reads of short lists, swept in 4.7 s and used 100 CPU seconds. The JIT compilers had 37 of them,
+the workers' sessions 18, the nodes' readers 17, and the two network threads 16. The sweep of 6.5 million reads took 2.0 s, with 24 s in the compilers.
+
+- **The compilers.** Followers have never served a client, and a second kind of handler makes every worker compile its Netty pipeline again. Only real reads would warm that up. They could run in the settle time and be
+  discarded, but then the database would get transactions that no history has.
+- **Keys without a complete read** are recorded once for each node. Their number follows the live keys: 166,000 in a night with 2,400 workers, and over 400,000 in a cell with 19,800. One-core recorders and checkers pay for each.
+  Workers could read the live keys once, as they do retired ones, before the checker computes the digests. That needs no new format, but it was not built.
+- **A key that no transaction has used**, as after a worker's death, still makes its range differ on every node. The checker could find it by counting each range's keys.

@@ -1,0 +1,23 @@
+# A reader beside each node
+
+## Problem
+
+Every list of every node travels to a worker machine, only to be hashed. For a night on nine reference nodes that is 3.3 GB with the rotation and about 6.5 GB with `standard`. Four worker machines on gigabit links
+need 7 to 14 s for that, and a database that sends its lists as text needs several times as long.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A hash inside the database | Rejected: it skips the keyed path and the driver |
+| The node's agent hashes for a remote worker | Rejected on paper. A range that differs must be recorded as the very lists that were read, and an agent has no stream, 256 MB and no optimizing compiler |
+| Compression in the reference store's protocol | Rejected on paper: it helps no other database |
+| Workers on the nodes' machines for the whole run | The user can do that, but the load then competes with the database |
+| **A further worker process on each node's agent, for the sweep only** | Chosen. It has an ordinary stream and gets ordinary tasks, so the history, the checker and the seal do not change |
+
+A reader gets only the first pass over its node's older keys. Whatever it leaves unread goes to the cluster's own processes, and a node fails only after repeated failures from two machines. So a reader that cannot start, record or
+connect costs time, and never decides an outcome. For the same reason it is neither restarted nor moved.
+
+Readers start after the heal, so that no fault meets one. A JVM needs about as long as the settle time. On overloaded cores one took more than the 6 s that the sweep waits, and the worker process read its node.
+
+A quarter of the simulator's seeds use readers. 4,000 fresh seeds had no violation.
