@@ -36,6 +36,37 @@ Three more were found by reasoning, and have tests:
 - A node that fills its volume would fail `node-exits`. The workload ends at 10% free, and an exit then is not judged. Growing the volume was rejected: a full host disk would still need this rule.
 - A write that fails just before the heal of `disk-full` can end the server just after it. The heal waits 3 s with exits allowed. Always restarting the node would need no such time, but would never test a server's own recovery.
 
+## Results
+
+Runs of 12 to 30 s at 300 to 1,000 transactions a second, with one or two faults on all nodes, on a shared machine at a load of up to 150 on 32 cores.
+
+| Setting | `crash` | `power-loss` |
+|---|---|---|
+| PostgreSQL 18, `fsync=off` | Exit 0 | `lost-write`: 3,525 appends |
+| MariaDB 10.11, `innodb_flush_log_at_trx_commit=2` | Exit 0 | `lost-write`: 632 appends |
+| etcd 3.4, `--unsafe-no-fsync` | Exit 0 | `lost-write`: 7,018 appends |
+| `skipped-fsync` | Exit 0 | `lost-write`: 2,031 appends |
+
+| Safe setting | Five seeds under `power-loss`, before the fixes above | Five more, after them |
+|---|---|---|
+| PostgreSQL | 4 pass, and 1 has the collision above | 4 pass. 1 is `unknown`: at that load nothing committed in its first 6 s |
+| MariaDB | 5 pass | 4 pass. 1 has a real `lost-write`, below |
+| MongoDB 8, etcd | 5 pass each | 5 pass each |
+| The reference store | 5 pass | Not repeated |
+
+One run each of PostgreSQL, MariaDB, MongoDB and etcd passed 4 s of `disk-stall`, `disk-full` and `disk-error` on all nodes. Each of them had nodes that exited.
+
+### MariaDB loses commits that others have read
+
+With its default settings and seed 616242658, a transaction read an append whose own commit had not returned, and the power loss erased it. The first suspect was the volume. But `crash`, which uses none, does the same, so MariaDB makes a commit visible before its log is written. Every proof has an indeterminate writer.
+
+```sh
+bin/isoproof run examples/mariadb-snapshot-isolation.yaml --duration 75s --workers 24 --rate 4000 \
+  --set workload.shapes=observer --set 'faults={interval: 2s, duration: 200ms, random: [crash]}'
+```
+
+That lost 16 appends in 30 crashes, and 6 in 32 power losses.
+
 ## Smaller decisions
 
 - **Logs are synced before a power loss,** because they explain the result. That commits ext4's journal, as any fsync does, and writes no other file's pages. Copying them out would cost their whole size in each fault.
