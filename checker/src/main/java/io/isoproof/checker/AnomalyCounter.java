@@ -44,7 +44,7 @@ record AnomalyCounter(
 
   private record ClusterType(int clusterIndex, AnomalyType type) {}
 
-  /** Returns the totals so far. Those of cycles can rest on predicted edges. */
+  /** Returns the totals so far, without the cycles that may rest on a predicted order. */
   Map<AnomalyType, Long> sumByType() {
     Map<AnomalyType, Long> totals = new EnumMap<>(AnomalyType.class);
     totals.putAll(cycles.getTotals());

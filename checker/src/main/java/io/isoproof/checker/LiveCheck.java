@@ -121,7 +121,7 @@ public final class LiveCheck implements AutoCloseable {
 
   /**
    * Returns the number of anomalies of each forbidden type so far, without further work. Cycles are
-   * counted until the workload ends, and some may rest on the predicted order of unread appends.
+   * counted until the workload ends, and without those that may rest on the predicted order of unread appends.
    */
   public Map<AnomalyType, Long> countAnomalies() {
     return pipeline.countAnomalies();

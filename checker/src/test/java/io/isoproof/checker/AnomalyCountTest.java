@@ -126,6 +126,26 @@ class AnomalyCountTest {
             Map.of(AnomalyType.G1A, 2L, AnomalyType.G1C, 1L));
   }
 
+  /** Key x retires with two unread appends, which are predicted to be in the order of the ranks. */
+  @Test
+  void liveCountOmitsACycleThroughAPredictedOrder() throws InterruptedException {
+    HistorySource history =
+        new GrowingHistory(
+            new InMemoryHistory(
+                Histories.parseTransactions("ax1 ry1", "ax2 ay1", "rv", "rv", "rx21", "rv"),
+                2,
+                List.of()));
+
+    try (LiveCheck check = new LiveCheck(history, ALL_MODELS, Histories.MINIMAL_TUNING)) {
+      history.refresh();
+      check.analyzeNewBlocks();
+
+      assertThat(check.computeInterimResult().statistics().dependencyCount()).isEqualTo(2);
+      assertThat(check.countAnomalies()).isEmpty();
+      assertThat(check.awaitResult().proofs()).doesNotContainKey(AnomalyType.G1C);
+    }
+  }
+
   private static List<List<Object>> listLostWrites(String... lines) {
     CheckOptions options = CheckOptions.forModels(ConsistencyModel.READ_COMMITTED);
     return Checker.check(parseHistory(lines), options).anomalyCounts().stream()

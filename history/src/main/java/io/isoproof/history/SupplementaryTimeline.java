@@ -12,7 +12,10 @@ public interface SupplementaryTimeline {
   /** Returns the indexes of the blocks that have times. */
   BitSet getBlockIndexes();
 
-  /** As {@link HistorySource#readTimes}, for one of {@link #getBlockIndexes}. */
+  /**
+   * As {@link HistorySource#readTimes}, for one of {@link #getBlockIndexes}. Starts and ends that
+   * are far from every uncertain period are left out.
+   */
   void readTimes(int blockIndex, TransactionBlock target);
 
   /** As {@link HistorySource#findClockEvidence}, for two ranks in those blocks. */

@@ -33,6 +33,7 @@ public final class AnomalyHistograms {
 
   private final TransactionOrigins origins;
   private final Long2ObjectOpenHashMap<TimeHistogram> histograms = new Long2ObjectOpenHashMap<>();
+  private final Map<AnomalyType, Long> provisionalCounts = new EnumMap<>(AnomalyType.class);
   private TransactionOrigins.@Nullable Block lastBlock;
 
   public AnomalyHistograms(TransactionOrigins origins) {
@@ -52,6 +53,11 @@ public final class AnomalyHistograms {
     getOrCreateHistogram(key).addCount(lastBlock.seconds().get(row), 0, 1);
   }
 
+  /** Leaves one counted anomaly, which later blocks may refute, out of {@link #sumByType}. */
+  public void markProvisional(Category category) {
+    provisionalCounts.merge(category.type(), 1L, Long::sum);
+  }
+
   public void addHistograms(AnomalyHistograms other) {
     for (Long2ObjectMap.Entry<TimeHistogram> entry : other.getEntries()) {
       getOrCreateHistogram(entry.getLongKey()).addHistogram(entry.getValue());
@@ -68,6 +74,7 @@ public final class AnomalyHistograms {
       totals.merge(
           unpackCategory(entry.getLongKey()).type(), entry.getValue().getTotalCount(), Long::sum);
     }
+    provisionalCounts.forEach((type, count) -> totals.merge(type, -count, Long::sum));
     return totals;
   }
 

@@ -34,6 +34,7 @@ public final class DependencyGraph {
   private final ClusterMap clusters = new ClusterMap();
   private final RankSet observedRanks = new RankSet();
   private final RankSet sweptRanks = new RankSet();
+  private final RankSet guessedRanks = new RankSet();
   private long transactionCount;
   private boolean assumesCommittedReads;
   private volatile boolean hasMissingRows;
@@ -129,6 +130,14 @@ public final class DependencyGraph {
     return sweptRanks;
   }
 
+  /**
+   * Returns the writers whose order on some key was predicted before any read showed it. Until the
+   * history is finished, a cycle through one may not exist.
+   */
+  public RankSet getGuessedRanks() {
+    return guessedRanks;
+  }
+
   /** Returns whether a vertex with edges could have been rolled back, if reads are dirty. */
   public boolean mayHaveAborted(long vertex) {
     return indeterminateRanks.contains(vertex)
@@ -166,6 +175,7 @@ public final class DependencyGraph {
     sweepKinds.ensureCapacity(vertexCount);
     observedRanks.ensureCapacity(vertexCount);
     sweptRanks.ensureCapacity(vertexCount);
+    guessedRanks.ensureCapacity(vertexCount);
   }
 
   /** Queues the removal of one copy of an edge that was added and flushed. */

@@ -69,10 +69,36 @@ public final class Timeline {
   }
 
   /**
-   * Fills a page with rows that have no times, which {@link #replaceBlock} can then replace. The
-   * rows of a page that is never filled have no times either.
+   * Sets the times of a block of a finished history, in the pages where it has any. All other rows
+   * have no times.
    */
-  public void addUntimedPage(int pageIndex, TimePageBuilder builder) {
+  public void addSparseBlock(TransactionBlock block, long baseRank, TimePageBuilder builder) {
+    for (int blockRow = 0, count; blockRow < block.getRowCount(); blockRow += count) {
+      int pageIndex = graph.getPageIndex(baseRank + blockRow);
+      int pageRow = graph.getRow(baseRank + blockRow);
+      count = Math.min(block.getRowCount() - blockRow, graph.getPageSize() - pageRow);
+      if (hasTimes(block, blockRow, blockRow + count)) {
+        PageSlot slot = slots.get(pageIndex);
+        synchronized (slot) {
+          Intervals intervals = slot.rowCount == 0 ? fillUntimedRows(pageIndex) : openPage(slot, 0);
+          copyRows(block, blockRow, intervals, pageRow, count);
+          packPage(slot, intervals, builder);
+        }
+      }
+    }
+  }
+
+  private static boolean hasTimes(TransactionBlock block, int fromRow, int toRow) {
+    for (int row = fromRow; row < toRow; row++) {
+      if (block.getEarliestStarts()[row] != Timing.NO_START
+          || block.getLatestEnds()[row] != Timing.NO_END) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Intervals fillUntimedRows(int pageIndex) {
     PageSlot slot = slots.get(pageIndex);
     slot.rowCount =
         (int)
@@ -81,7 +107,7 @@ public final class Timeline {
     Intervals intervals = reserveRows(slot, slot.rowCount);
     Arrays.fill(intervals.starts, Timing.NO_START);
     Arrays.fill(intervals.ends, TimePageBuilder.NOT_OK);
-    packPage(slot, intervals, builder);
+    return intervals;
   }
 
   /** Frees the memory of all pages. The timeline must not be used afterwards. */
@@ -204,10 +230,7 @@ public final class Timeline {
       int count = Math.min(block.getRowCount() - blockRow, graph.getPageSize() - pageRow);
       PageSlot slot = slots.get(graph.getPageIndex(baseRank + blockRow));
       synchronized (slot) {
-        Intervals intervals =
-            slot.intervals == null && slot.rowCount == graph.getPageSize()
-                ? unpackPage(slot)
-                : reserveRows(slot, pageRow + count);
+        Intervals intervals = openPage(slot, pageRow + count);
         copyRows(block, blockRow, intervals, pageRow, count);
         slot.rowCount += replace ? 0 : count;
         slot.isReplaced |= replace;
@@ -217,6 +240,13 @@ public final class Timeline {
       }
       blockRow += count;
     }
+  }
+
+  /** Returns the unpacked rows of a page, with room for at least {@code rowCount}. */
+  private Intervals openPage(PageSlot slot, int rowCount) {
+    return slot.intervals == null && slot.rowCount == graph.getPageSize()
+        ? unpackPage(slot)
+        : reserveRows(slot, rowCount);
   }
 
   private Intervals unpackPage(PageSlot slot) {

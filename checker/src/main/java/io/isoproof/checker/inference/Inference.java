@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.inference.key.KeySpaceClocks;
 import io.isoproof.checker.count.AnomalyHistograms;
 import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.graph.DependencyGraph;
@@ -36,7 +37,6 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.OrderScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +78,7 @@ public final class Inference {
   private final FindingSampler conflicts;
   private final Deque<GroupedBlock> spareBlocks = new ArrayDeque<>();
   private int decodedBlockCount;
+  private KeySpaceClocks clocks = KeySpaceClocks.START;
 
   /** The number of transactions that {@link #markSweptWriters} has covered. */
   private long markedCount;
@@ -302,27 +303,17 @@ public final class Inference {
   private Timeline loadTimeline(SupplementaryTimeline supplement) {
     Timeline loaded = new Timeline(graph);
     loaded.growTo(getAnalyzedCount());
-    BitSet pageIndexes = new BitSet();
-    List<WorkerPool.Task> blockTasks = new ArrayList<>();
-    for (int blockIndex : supplement.getBlockIndexes().stream().toArray()) {
-      long baseRank = history.getBlockBase(blockIndex);
-      long endRank = history.getBlockBase(blockIndex + 1);
-      if (baseRank < endRank) {
-        pageIndexes.set(graph.getPageIndex(baseRank), graph.getPageIndex(endRank - 1) + 1);
-        blockTasks.add(
-            workerIndex -> {
-              InferenceWorker worker = workers.get(workerIndex);
-              supplement.readTimes(blockIndex, worker.block);
-              loaded.replaceBlock(worker.block, baseRank, worker.timePageBuilder);
-            });
-      }
-    }
     pool.runTasks(
-        pageIndexes.stream()
+        supplement.getBlockIndexes().stream()
             .<WorkerPool.Task>mapToObj(
-                page -> worker -> loaded.addUntimedPage(page, workers.get(worker).timePageBuilder))
+                blockIndex ->
+                    workerIndex -> {
+                      InferenceWorker worker = workers.get(workerIndex);
+                      supplement.readTimes(blockIndex, worker.block);
+                      loaded.addSparseBlock(
+                          worker.block, history.getBlockBase(blockIndex), worker.timePageBuilder);
+                    })
             .toList());
-    pool.runTasks(blockTasks);
     loaded.publish(workers.get(0).timePageBuilder);
     return loaded;
   }
@@ -514,6 +505,10 @@ public final class Inference {
   private void addAnalysisTasks(List<GroupedBlock> batch, List<WorkerPool.Task> tasks) {
     if (batch.isEmpty()) {
       return;
+    }
+    for (GroupedBlock block : batch) {
+      clocks = clocks.addBlock(block.endRank - block.baseRank, block.operationCountsByClock);
+      block.clocks = clocks;
     }
     for (ProcessOrder shard : processShards) {
       tasks.add(

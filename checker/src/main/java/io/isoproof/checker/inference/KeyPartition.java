@@ -75,7 +75,8 @@ final class KeyPartition {
       }
       analyzeKeys(groups, from, to, worker);
     }
-    for (KeyState state : activeKeys.selectRetiredStates(groups.getEndRank())) {
+    GroupedBlock last = groups.getLastBlock();
+    for (KeyState state : activeKeys.selectRetiredStates(last.endRank, last.clocks)) {
       archiveKey(state, false, archive);
     }
     groups.releaseBlocks();
@@ -278,12 +279,12 @@ final class KeyPartition {
     if (!worker.regularAnalyzer.tryAnalyzeGroups(state, groups, group, endGroup)) {
       worker.analyzer.analyzeGroups(state, groups, group, endGroup);
     }
-    activeKeys.recordUse(state);
+    activeKeys.recordUse(state, groups.getBlock(endGroup - 1).clocks);
     if (!ActiveKeys.canArchive(state)) {
       return;
     }
     // The sweep has too few ranks for a key to become idle.
-    if (state.sweepReader != KeyState.NONE || activeKeys.isRetired(state, groups.getEndRank())) {
+    if (state.sweepReader != KeyState.NONE || activeKeys.isRetired(state, groups.getLastBlock().clocks)) {
       archiveKey(state, false, archive);
     } else if (activeKeys.exceedsBudget()) {
       // The least recently used keys are those that this batch is about to use.

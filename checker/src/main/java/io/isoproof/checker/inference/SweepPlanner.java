@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Says what the final sweep should find, and what it has yet to find. One thread owns it. */
 final class SweepPlanner {
-  /** Bounds the size of a message. The ranges that exclude the most keys get no digest. */
-  private static final int MAX_EXCLUDED_KEY_COUNT = 400_000;
+  /** Bounds a message to about 5 MB. The ranges that exclude the most keys get no digest. */
+  private static final int MAX_EXCLUDED_KEY_COUNT = 2_000_000;
 
   /** A partition lists more than its share of a page, because the shares are not equal. */
   private static final int PARTITION_QUOTA_MARGIN = 16;

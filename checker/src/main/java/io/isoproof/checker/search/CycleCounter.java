@@ -207,6 +207,9 @@ public final class CycleCounter {
             edges,
             (category, source, target, writer) -> {
               histograms.addAnomaly(category, writer);
+if (graph.getGuessedRanks().contains(source) || graph.getGuessedRanks().contains(target)) {
+ histograms.markProvisional(category);
+}
               countedRanks.add(source);
               countedRanks.add(target);
               pairWriters.accept(writer);

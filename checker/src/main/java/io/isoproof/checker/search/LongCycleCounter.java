@@ -107,6 +107,9 @@ final class LongCycleCounter {
             classification -> {
               histograms.addAnomaly(
                   classification.category(), classification.selectWriter(ranks::getLong));
+              if (ranks.longStream().anyMatch(graph.getGuessedRanks()::contains)) {
+                histograms.markProvisional(classification.category());
+              }
               ranks.forEach((long rank) -> countedRanks.add(rank));
             });
   }

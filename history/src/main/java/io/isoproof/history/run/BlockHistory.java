@@ -171,7 +171,7 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
   public List<SupplementaryTimeline> listSupplementaryTimelines() {
     return !complete
         ? List.of()
-        : blocks.getCoverage().selectBlocksByClock().entrySet().stream()
+        : blocks.getCoverage().selectWindowsByClock().entrySet().stream()
             .map(
                 entry ->
                     createSupplement(Timeline.createForClock(entry.getKey()), entry.getValue()))
@@ -183,16 +183,17 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
     return complete ? blocks.getCoverage().getMaxUncertaintyMicros() : 0;
   }
 
-  private SupplementaryTimeline createSupplement(Timeline timeline, BitSet blockIndexes) {
+  private SupplementaryTimeline createSupplement(Timeline timeline, ClockWindows windows) {
     return new SupplementaryTimeline() {
       @Override
       public BitSet getBlockIndexes() {
-        return blockIndexes;
+        return windows.blockIndexes();
       }
 
       @Override
       public void readTimes(int blockIndex, TransactionBlock target) {
         blocks.readTimes(blockIndex, target, timeline);
+        windows.clipTimes(target);
       }
 
       @Override

@@ -29,6 +29,16 @@ final class SampleExtents {
     boolean overlaps(Range other) {
       return min <= other.max && other.min <= max;
     }
+
+    /** Returns the union of {@code ranges}, as disjoint ranges in ascending order. */
+  static List<Range> mergeOverlaps(List<Range> ranges) {
+    List<Range> merged = new ArrayList<>();
+    for (Range range : ranges.stream().sorted(Comparator.comparingDouble(Range::min)).toList()) {
+      boolean overlapsLast = !merged.isEmpty() && merged.getLast().overlaps(range);
+      merged.add(overlapsLast ? merged.removeLast().mergeWith(range) : range);
+    }
+    return merged;
+  }
   }
 
   private record BlockRange(int blockIndex, Range readings) {}
@@ -82,7 +92,7 @@ final class SampleExtents {
   /** Returns, for each of {@code readings}, the blocks from the first to the last that has one. */
   BitSet selectBlocks(ClockId clock, List<Range> readings) {
     BitSet blockIndexes = new BitSet();
-    for (Range range : mergeOverlaps(readings)) {
+    for (Range range : readings) {
       IntSummaryStatistics indexes =
           rangesByClock.getOrDefault(clock, List.of()).stream()
               .filter(block -> block.readings().overlaps(range))
@@ -93,14 +103,5 @@ final class SampleExtents {
       }
     }
     return blockIndexes;
-  }
-
-  private static List<Range> mergeOverlaps(List<Range> ranges) {
-    List<Range> merged = new ArrayList<>();
-    for (Range range : ranges.stream().sorted(Comparator.comparingDouble(Range::min)).toList()) {
-      boolean overlapsLast = !merged.isEmpty() && merged.getLast().overlaps(range);
-      merged.add(overlapsLast ? merged.removeLast().mergeWith(range) : range);
-    }
-    return merged;
   }
 }

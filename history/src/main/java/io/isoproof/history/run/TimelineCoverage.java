@@ -1,5 +1,6 @@
 package io.isoproof.history.run;
 
+import java.util.Collection;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.ClockId;
@@ -35,7 +36,10 @@ final class TimelineCoverage {
   private static final long MAX_WINDOW_MICROS = 60_000_000;
 
   /** A row is recorded after its transaction, so its block can be later than its start's sample. */
-  private static final long WINDOW_MARGIN_MICROS = 2_000_000;
+  private static final long BLOCK_MARGIN_MICROS = 2_000_000;
+
+  /** The other row of a pair can have an uncertainty that is ignored. */
+  private static final long TIME_MARGIN_MICROS = MIN_UNCERTAINTY_MICROS;
 
   private static final Comparator<ClockId> CLOCK_ORDER =
       Comparator.comparingInt(ClockId::recorder).thenComparingLong(ClockId::incarnation);
@@ -78,16 +82,26 @@ final class TimelineCoverage {
     return maxUncertaintyMicros.get();
   }
 
-  /** Returns the indexes of the blocks that each better clock must time. */
-  SortedMap<ClockId, BitSet> selectBlocksByClock() {
-    SortedMap<ClockId, BitSet> blocksByClock = new TreeMap<>(CLOCK_ORDER);
+  /** Returns where each better clock must give times. */
+  SortedMap<ClockId, ClockWindows> selectWindowsByClock() {
+    SortedMap<ClockId, ClockWindows> selected = new TreeMap<>(CLOCK_ORDER);
     windowsByClock.forEach(
         (clock, windows) -> {
-          BitSet blockIndexes = extents.selectBlocks(clock, List.copyOf(windows.values()));
+          BitSet blockIndexes =
+              extents.selectBlocks(clock, widenWindows(windows.values(), BLOCK_MARGIN_MICROS));
           windows.keySet().forEach(blockIndexes::set);
-          blocksByClock.put(clock, blockIndexes);
+          selected.put(
+              clock,
+              new ClockWindows(blockIndexes, widenWindows(windows.values(), TIME_MARGIN_MICROS)));
         });
-    return blocksByClock;
+    return selected;
+  }
+
+  private static List<Range> widenWindows(Collection<Range> windows, double marginMicros) {
+    return Range.mergeOverlaps(
+        windows.stream()
+            .map(window -> new Range(window.min() - marginMicros, window.max() + marginMicros))
+            .toList());
   }
 
   /** The examination of one block, by one thread. */
@@ -141,8 +155,8 @@ final class TimelineCoverage {
           windows.merge(
               clock,
               new Range(
-                  reading - (isEnd ? 0 : windowMicros) - WINDOW_MARGIN_MICROS,
-                  reading + (isEnd ? windowMicros : 0) + WINDOW_MARGIN_MICROS),
+                  reading - (isEnd ? 0 : windowMicros),
+                  reading + (isEnd ? windowMicros : 0)),
               Range::mergeWith);
         }
       }

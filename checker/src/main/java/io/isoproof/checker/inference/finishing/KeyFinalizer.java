@@ -35,6 +35,7 @@ public final class KeyFinalizer {
 
   private final boolean expectsSweep;
   private final RankSet observedRanks;
+  private final RankSet guessedRanks;
   private final EdgeSink adder;
   private final EdgeSink remover;
   private final UnreadAppendLinker linker;
@@ -44,6 +45,7 @@ public final class KeyFinalizer {
   public KeyFinalizer(InferenceContext context, EdgeBuffer edges) {
     expectsSweep = context.settings().expectsSweep();
     observedRanks = context.graph().getObservedRanks();
+    guessedRanks = context.graph().getGuessedRanks();
     adder = edges::addEdge;
     remover = edges::removeEdge;
     linker = new UnreadAppendLinker(context.settings().maxDirectFanOut());
@@ -180,6 +182,12 @@ public final class KeyFinalizer {
         elements::swapElements);
     if (!AppendOrderRules.isRegularExtension(state, end)) {
       return Finalization.NONE;
+    }
+    if (Append.getRank(state.getAppendAt(state.length))
+        != Append.getRank(state.getAppendAt(end - 1))) {
+      for (int index = state.length; index < end; index++) {
+        guessedRanks.add(Append.getRank(state.getAppendAt(index)));
+      }
     }
     visitExpectedOrder(state, adder);
     return Finalization.EXPECTS_READ;

@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference.grouping;
 
+import io.isoproof.checker.inference.key.KeySpaceClocks;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -36,6 +37,7 @@ public final class BlockGrouper {
     sortKeys(block, target);
     markRowStarts(block);
     countOperations(block);
+    countOperationsByClock(block, target.operationCountsByClock);
     reserveGroups(block.getKeyCount(), target);
     clearOperations(block, target);
     scatterOperations(block, target);
@@ -79,6 +81,14 @@ public final class BlockGrouper {
     int[] keyIndexes = block.getKeyIndexes();
     for (int operation = 0; operation < block.getOperationCount(); operation++) {
       cursors[keyIndexes[operation]]++;
+    }
+  }
+
+  private void countOperationsByClock(TransactionBlock block, int[] counts) {
+    Arrays.fill(counts, 0);
+    long[] keys = block.getKeys();
+    for (int index = 0; index < block.getKeyCount(); index++) {
+      counts[KeySpaceClocks.findClock(keys[index])] += cursors[index];
     }
   }
 

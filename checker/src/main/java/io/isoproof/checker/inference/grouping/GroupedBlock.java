@@ -1,5 +1,6 @@
 package io.isoproof.checker.inference.grouping;
 
+import io.isoproof.checker.inference.key.KeySpaceClocks;
 import io.isoproof.checker.storage.Prefetcher;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -15,6 +16,11 @@ public final class GroupedBlock {
   public long baseRank;
   public long endRank;
   public @Nullable BlockSummary summary;
+
+  public final int[] operationCountsByClock = new int[KeySpaceClocks.CLOCK_COUNT];
+
+  /** The clocks at the end of the block. The pipeline's thread sets them between the phases. */
+  public KeySpaceClocks clocks = KeySpaceClocks.START;
 
   /** Partition p has the groups {@code [partitionOffsets[p], partitionOffsets[p+1])}. */
   public int[] partitionOffsets = IntArrays.EMPTY_ARRAY;

@@ -73,9 +73,8 @@ public final class KeyOrderedGroups {
     Arrays.fill(arrays, LongArrays.EMPTY_ARRAY);
   }
 
-  /** Returns the rank after the batch. */
-  public long getEndRank() {
-    return blocks[blocks.length - 1].endRank;
+  public GroupedBlock getLastBlock() {
+    return blocks[blocks.length - 1];
   }
 
   public int getKeyCount() {

@@ -26,6 +26,11 @@ public final class ActiveKeys {
   private static final int SCAN_INTERVAL_RANKS_PER_STATE = 256;
   private static final int FINAL_BUDGET_DIVISOR = 4;
 
+  private static final int CLOCK_BITS =
+      Integer.SIZE - Integer.numberOfLeadingZeros(KeySpaceClocks.CLOCK_COUNT);
+  private static final int CLOCK_MASK = (1 << CLOCK_BITS) - 1;
+  private static final long NO_DEADLINE = Long.MAX_VALUE & ~CLOCK_MASK;
+
   private final long minIdleRanks;
   private final long maxIdleRanks;
   private final ElementAllocator allocator;
@@ -33,8 +38,11 @@ public final class ActiveKeys {
       new Long2ObjectOpenHashMap<>(4, 0.4f);
   private final List<KeyState> states = new ArrayList<>();
 
-  /** For each of {@link #states}, the rank from which it counts as retired. */
-  private final LongArrayList dueRanks = new LongArrayList();
+  /**
+   * For each of {@link #states}, the reading of its {@link KeySpaceClocks clock} from which it
+   * counts as retired, followed by the bits of that clock's index.
+   */
+  private final LongArrayList deadlines = new LongArrayList();
 
   private final List<KeyState> spareStates = new ArrayList<>();
   private long budgetBytes;
@@ -66,21 +74,27 @@ public final class ActiveKeys {
     state.activeIndex = states.size();
     state.countedBytes = 0;
     states.add(state);
-    dueRanks.add(rank + minIdleRanks);
+    deadlines.add(NO_DEADLINE);
     statesByKey.put(key, state);
     return state;
   }
 
-  /** Updates the count of used bytes and the retirement rank, after a change to {@code state}. */
-  public void recordUse(KeyState state) {
+  /** Updates the used bytes and the deadline, after a use of {@code state} at {@code clocks}. */
+  public void recordUse(KeyState state, KeySpaceClocks clocks) {
     long byteCount = state.estimateBytes();
     usedBytes += byteCount - state.countedBytes;
     state.countedBytes = byteCount;
-    dueRanks.set(state.activeIndex, canArchive(state) ? computeDueRank(state) : Long.MAX_VALUE);
+    int clock = KeySpaceClocks.findClock(state.key);
+    long reading = clocks.getReading(clock) + computeIdleRanks(state);
+    deadlines.set(state.activeIndex, canArchive(state) ? reading << CLOCK_BITS | clock : NO_DEADLINE);
   }
 
-  public boolean isRetired(KeyState state, long rank) {
-    return dueRanks.getLong(state.activeIndex) <= rank;
+  public boolean isRetired(KeyState state, KeySpaceClocks clocks) {
+    return hasPassed(deadlines.getLong(state.activeIndex), clocks);
+  }
+
+  private static boolean hasPassed(long deadline, KeySpaceClocks clocks) {
+    return deadline >>> CLOCK_BITS <= clocks.getReading((int) deadline & CLOCK_MASK);
   }
 
   public boolean exceedsBudget() {
@@ -89,11 +103,11 @@ public final class ActiveKeys {
 
   public void removeState(KeyState state) {
     KeyState last = states.removeLast();
-    long lastDueRank = dueRanks.popLong();
+    long lastDeadline = deadlines.popLong();
     if (state.activeIndex < states.size()) {
       last.activeIndex = state.activeIndex;
       states.set(last.activeIndex, last);
-      dueRanks.set(last.activeIndex, lastDueRank);
+      deadlines.set(last.activeIndex, lastDeadline);
     }
     statesByKey.remove(state.key);
     usedBytes -= state.countedBytes;
@@ -107,8 +121,8 @@ public final class ActiveKeys {
     return state.elements.size() + state.tailReaders.size() <= MAX_ARCHIVED_SIZE;
   }
 
-  /** Returns some of the states that count as retired at {@code rank}. */
-  public List<KeyState> selectRetiredStates(long rank) {
+  /** Returns some of the states that count as retired at {@code rank} and {@code clocks}. */
+  public List<KeyState> selectRetiredStates(long rank, KeySpaceClocks clocks) {
     if (rank < nextScanRank) {
       return List.of();
     }
@@ -119,7 +133,7 @@ public final class ActiveKeys {
     allocator.trimSpareArrays(getSpareBytes());
     List<KeyState> retired = new ArrayList<>();
     for (int index = 0; index < states.size(); index++) {
-      if (dueRanks.getLong(index) <= rank) {
+      if (hasPassed(deadlines.getLong(index), clocks)) {
         retired.add(states.get(index));
       }
     }
@@ -156,15 +170,15 @@ public final class ActiveKeys {
   }
 
   /**
-   * Returns the rank from which {@code state} counts as retired. After n operations at random times
+   * Returns the idle period after which {@code state} counts as retired. After n operations at random times
    * in a period T, the next one takes longer than x with the probability {@code (1 + x / T)^-n}. So
    * the idle period follows each key's own rate, whatever the number of live keys is.
    */
-  private long computeDueRank(KeyState state) {
+  private long computeIdleRanks(KeyState state) {
     long usedRanks = state.endRank - state.firstRank;
     double exponent = RETIREMENT_CONFIDENCE / Math.max(1, state.operationCount - 1);
     // The first terms of expm1, which is not an intrinsic.
     double factor = exponent * (1 + exponent / 2 * (1 + exponent / 3));
-    return state.endRank + Math.clamp((long) (usedRanks * factor), minIdleRanks, maxIdleRanks);
+    return Math.clamp((long) (usedRanks * factor), minIdleRanks, maxIdleRanks);
   }
 }

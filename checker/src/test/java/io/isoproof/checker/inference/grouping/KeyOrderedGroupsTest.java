@@ -21,7 +21,7 @@ class KeyOrderedGroupsTest {
     groups.sortGroups(List.of(createBlock(0, 7, 5, 7), createBlock(3), createBlock(3, 6, 5, 7)), 0);
 
     assertThat(listOperations()).containsExactly("7@0", "7@2", "7@5", "5@1", "5@4", "6@3");
-    assertThat(groups.getEndRank()).isEqualTo(6);
+    assertThat(groups.getLastBlock().endRank).isEqualTo(6);
   }
 
   @ParameterizedTest

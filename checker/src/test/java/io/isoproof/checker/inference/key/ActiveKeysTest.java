@@ -2,6 +2,7 @@ package io.isoproof.checker.inference.key;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.checker.storage.Storage;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
@@ -34,13 +35,27 @@ class ActiveKeysTest {
           state.endRank = rank;
           operationRank += random.nextExponential() * meanGapRanks;
         }
-        keys.recordUse(state);
-      } while (keys.selectRetiredStates(rank).isEmpty());
+        keys.recordUse(state, addRanks(KeySpaceClocks.START, key, state.endRank));
+      } while (keys.selectRetiredStates(rank, addRanks(KeySpaceClocks.START, key, rank)).isEmpty());
       prematureCount += state.operationCount < 64 ? 1 : 0;
       assertThat(rank - state.endRank).isLessThan(20 * meanGapRanks);
     }
 
     assertThat(prematureCount).isLessThan(10);
+  }
+
+  @Test
+  void keyStaysActiveWhileOnlyOtherKeySpacesAreUsed() {
+    long key = KeyRanges.getFirstKeyOfKeySpace(0);
+    ActiveKeys keys = new ActiveKeys(1 << 20, MAX_IDLE_RANKS, storage);
+    KeyState state = keys.addState(key, 0);
+    keys.recordUse(state, KeySpaceClocks.START);
+
+    KeySpaceClocks clocks =
+        addRanks(KeySpaceClocks.START, KeyRanges.getFirstKeyOfKeySpace(1), MAX_IDLE_RANKS);
+
+    assertThat(keys.isRetired(state, clocks)).isFalse();
+    assertThat(keys.isRetired(state, addRanks(clocks, key, MAX_IDLE_RANKS))).isTrue();
   }
 
   @Test
@@ -52,10 +67,17 @@ class ActiveKeysTest {
       for (int value = 0; value < 24; value++) {
         state.elements.internElement(value);
       }
-      keys.recordUse(state);
+      keys.recordUse(state, KeySpaceClocks.START);
     }
 
     assertThat(keys.getStates()).hasSizeBetween(100, 150);
     assertThat(keys.selectExcessStates().getFirst().key).isEqualTo(7);
+  }
+
+  /** Returns the clocks after {@code rankCount} transactions in the key space of {@code key}. */
+  private static KeySpaceClocks addRanks(KeySpaceClocks clocks, long key, long rankCount) {
+    int[] operationCounts = new int[KeySpaceClocks.CLOCK_COUNT];
+    operationCounts[KeySpaceClocks.findClock(key)] = 1;
+    return clocks.addBlock(rankCount, operationCounts);
   }
 }
