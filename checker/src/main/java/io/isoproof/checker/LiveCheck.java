@@ -31,6 +31,9 @@ public final class LiveCheck implements AutoCloseable {
   private boolean hasComputedDigests;
   private boolean isPreparedForEnd;
 
+  /** The seal usually follows that query, after the nodes have stopped. */
+  private boolean hasListedIncompleteKeys;
+
   public LiveCheck(HistorySource history, CheckOptions options) {
     this(history, options, Tuning.DEFAULT);
   }
@@ -53,9 +56,11 @@ public final class LiveCheck implements AutoCloseable {
       isPreparedForEnd = true;
       pipeline.prepareForEnd();
     }
-    // After the workload, a pause would delay the verdict.
-    SearchSchedule.Scope scope =
-        schedule.selectScope(System.nanoTime(), hasWorkloadEnded() || pollInterval.isZero());
+    if (pollInterval.isZero() || hasListedIncompleteKeys) {
+      hasListedIncompleteKeys = false;
+      schedule.skipPause();
+    }
+    SearchSchedule.Scope scope = schedule.selectScope(System.nanoTime(), hasWorkloadEnded());
     if (scope != SearchSchedule.Scope.NONE) {
       long startNanos = pipeline.readWorkNanos();
       reportProofs(
@@ -80,6 +85,7 @@ public final class LiveCheck implements AutoCloseable {
    */
   public Optional<Map<Integer, KeyPage>> listIncompleteKeys(
       Map<Integer, Long> firstKeyByCluster, int pageSize) {
+    hasListedIncompleteKeys = true;
     return queryUnlessGaps(() -> pipeline.listIncompleteKeys(firstKeyByCluster, pageSize));
   }
 
@@ -121,7 +127,8 @@ public final class LiveCheck implements AutoCloseable {
 
   /**
    * Returns the number of anomalies of each forbidden type so far, without further work. Cycles are
-   * counted until the workload ends, and without those that may rest on the predicted order of unread appends.
+   * counted until the workload ends, and without those that may rest on the predicted order of
+   * unread appends.
    */
   public Map<AnomalyType, Long> countAnomalies() {
     return pipeline.countAnomalies();

@@ -10,6 +10,9 @@ final class SearchSchedule {
   /** The pause after a search of all pages, in multiples of its work. */
   private static final int PAUSE_FACTOR = 8;
 
+  /** The same after the workload, when the sweep can change every page many times. */
+  private static final int SWEEP_PAUSE_FACTOR = 2;
+
   enum Scope {
     NONE,
     BUILT_PAGES,
@@ -24,11 +27,12 @@ final class SearchSchedule {
 
   private boolean hasUnsearchedBlocks;
   private boolean isCatchingUp;
-  private long nextSearchNanos;
+  private long lastSearchEndNanos;
+  private long lastWorkNanos;
 
   SearchSchedule(long buildLagRanks, long nowNanos) {
     this.buildLagRanks = buildLagRanks;
-    nextSearchNanos = nowNanos;
+    lastSearchEndNanos = nowNanos;
   }
 
   /** Records a step of inference, after which the history has {@code newTransactionCount}. */
@@ -38,12 +42,18 @@ final class SearchSchedule {
     transactionCount = newTransactionCount;
   }
 
-  /** If {@code isUrgent}, any change starts a search of all pages at once. */
-  Scope selectScope(long nowNanos, boolean isUrgent) {
+  /** Ends the pause, because the verdict is about to need the search. */
+  void skipPause() {
+    lastWorkNanos = 0;
+    isCatchingUp = false;
+  }
+
+  Scope selectScope(long nowNanos, boolean hasWorkloadEnded) {
     if (!hasUnsearchedBlocks) {
       return Scope.NONE;
     }
-    if (isUrgent || (!isCatchingUp && nowNanos - nextSearchNanos >= 0)) {
+    long pauseNanos = lastWorkNanos * (hasWorkloadEnded ? SWEEP_PAUSE_FACTOR : PAUSE_FACTOR);
+    if (!isCatchingUp && nowNanos - lastSearchEndNanos >= pauseNanos) {
       return Scope.ALL_PAGES;
     }
     return transactionCount - searchedCount > buildLagRanks ? Scope.BUILT_PAGES : Scope.NONE;
@@ -54,7 +64,8 @@ final class SearchSchedule {
     searchedCount = transactionCount;
     if (scope == Scope.ALL_PAGES) {
       hasUnsearchedBlocks = false;
-      nextSearchNanos = nowNanos + workNanos * PAUSE_FACTOR;
+      lastSearchEndNanos = nowNanos;
+      lastWorkNanos = workNanos;
     }
   }
 }

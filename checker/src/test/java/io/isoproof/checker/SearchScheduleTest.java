@@ -11,7 +11,7 @@ class SearchScheduleTest {
   private final SearchSchedule schedule = new SearchSchedule(BUILD_LAG_RANKS, 0);
 
   @Test
-  void pauseFollowsASearchOfAllPagesUnlessTheNextIsUrgent() {
+  void pauseFollowsASearchOfAllPagesAndIsShorterAfterTheWorkload() {
     schedule.recordStep(true, 10);
     assertThat(schedule.selectScope(0, false)).isEqualTo(Scope.ALL_PAGES);
     schedule.recordSearch(Scope.ALL_PAGES, 100, 100);
@@ -20,8 +20,11 @@ class SearchScheduleTest {
     schedule.recordStep(true, 20);
 
     assertThat(schedule.selectScope(899, false)).isEqualTo(Scope.NONE);
-    assertThat(schedule.selectScope(899, true)).isEqualTo(Scope.ALL_PAGES);
     assertThat(schedule.selectScope(900, false)).isEqualTo(Scope.ALL_PAGES);
+    assertThat(schedule.selectScope(299, true)).isEqualTo(Scope.NONE);
+    assertThat(schedule.selectScope(300, true)).isEqualTo(Scope.ALL_PAGES);
+    schedule.skipPause();
+    assertThat(schedule.selectScope(100, true)).isEqualTo(Scope.ALL_PAGES);
   }
 
   @Test

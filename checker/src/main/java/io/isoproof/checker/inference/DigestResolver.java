@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -72,7 +73,8 @@ final class DigestResolver {
     RangeTotals totals = reads.isEmpty() ? new RangeTotals() : keys.sumLongestReads();
     List<DigestCoverage.Entry> entries = new ArrayList<>();
     List<DigestRead> outdatedReads = new ArrayList<>();
-    Map<ListDigest, Boolean> matchesByDigest = new HashMap<>(); // Every node repeats a digest.
+    // Every node repeats a digest, as the same object.
+    IdentityHashMap<ListDigest, Boolean> matchesByDigest = new IdentityHashMap<>();
     for (DigestRead read : reads) {
       var entry = new DigestCoverage.Entry(read, LongSet.of(), Long2ObjectMaps.emptyMap());
       if (matchesByDigest.computeIfAbsent(read.digest(), _ -> matchesDigest(entry, totals))) {

@@ -1,6 +1,5 @@
 package io.isoproof.checker.inference;
 
-import io.isoproof.checker.inference.key.KeySpaceClocks;
 import io.isoproof.checker.count.AnomalyHistograms;
 import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.graph.DependencyGraph;
@@ -17,6 +16,7 @@ import io.isoproof.checker.inference.finishing.LostWriteDetector;
 import io.isoproof.checker.inference.grouping.BlockSummary;
 import io.isoproof.checker.inference.grouping.GroupedBlock;
 import io.isoproof.checker.inference.key.Append;
+import io.isoproof.checker.inference.key.KeySpaceClocks;
 import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.checker.inference.retraction.EdgeRetractor;
 import io.isoproof.checker.inference.retraction.RetractionQueue;

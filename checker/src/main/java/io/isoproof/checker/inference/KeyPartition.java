@@ -284,7 +284,8 @@ final class KeyPartition {
       return;
     }
     // The sweep has too few ranks for a key to become idle.
-    if (state.sweepReader != KeyState.NONE || activeKeys.isRetired(state, groups.getLastBlock().clocks)) {
+    if (state.sweepReader != KeyState.NONE
+        || activeKeys.isRetired(state, groups.getLastBlock().clocks)) {
       archiveKey(state, false, archive);
     } else if (activeKeys.exceedsBudget()) {
       // The least recently used keys are those that this batch is about to use.

@@ -207,9 +207,10 @@ public final class CycleCounter {
             edges,
             (category, source, target, writer) -> {
               histograms.addAnomaly(category, writer);
-if (graph.getGuessedRanks().contains(source) || graph.getGuessedRanks().contains(target)) {
- histograms.markProvisional(category);
-}
+              if (graph.getGuessedRanks().contains(source)
+                  || graph.getGuessedRanks().contains(target)) {
+                histograms.markProvisional(category);
+              }
               countedRanks.add(source);
               countedRanks.add(target);
               pairWriters.accept(writer);

@@ -5,6 +5,7 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,7 +20,8 @@ import java.util.stream.IntStream;
  */
 public final class DigestFinder {
   private final HistorySource history;
-  private final Set<ControlRecord> decodedRecords = new HashSet<>();
+  private final Int2IntOpenHashMap decodedCountsByStream = new Int2IntOpenHashMap();
+  private final Map<String, ListDigest> digestsByJson = new HashMap<>();
   private final Map<Integer, Map<Integer, Long>> batchCountsByStream = new HashMap<>();
   private final Set<Map<Integer, Long>> distinctCounts = new HashSet<>();
   private final Map<String, DigestRead> unrankedById = new HashMap<>();
@@ -32,11 +34,15 @@ public final class DigestFinder {
 
   /** Returns the digests in all blocks, ordered by rank. */
   public List<DigestRead> findReads() {
+    Int2IntOpenHashMap countsByStream = new Int2IntOpenHashMap();
     for (ControlRecord control : history.getControlRecords()) {
-      if (DigestRecord.isDigestRecord(control) && decodedRecords.add(control)) {
+      int position = countsByStream.addTo(control.stream(), 1);
+      if (position >= decodedCountsByStream.get(control.stream())
+          && DigestRecord.isDigestRecord(control)) {
         decodeRecord(control);
       }
     }
+    decodedCountsByStream.putAll(countsByStream);
     TransactionBlock block = new TransactionBlock();
     while (searchedBlockCount < history.getBlockCount()) {
       searchBlock(searchedBlockCount++, block);
@@ -45,7 +51,7 @@ public final class DigestFinder {
   }
 
   private void decodeRecord(ControlRecord control) {
-    DigestRecord record = DigestRecord.decodeJson(control.json());
+    DigestRecord record = DigestRecord.decodeJson(control.json(), digestsByJson);
     if (record.batchCounts() != null) {
       batchCountsByStream.put(control.stream(), record.batchCounts());
       distinctCounts.add(record.batchCounts());

@@ -1,5 +1,6 @@
 package io.isoproof.history.digest;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -23,6 +24,11 @@ public record DigestRecord(
     String transaction, @Nullable Map<Integer, Long> batchCounts, ListDigest digest) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final String PREFIX = "{\"type\":\"DigestRecord\"";
+  private static final String DIGEST_FIELD = ",\"digest\":";
+
+  /** The fields before {@code digest}. */
+  @JsonIgnoreProperties("type")
+  record Header(String transaction, @Nullable Map<Integer, Long> batchCounts) {}
 
   public static boolean isDigestRecord(ControlRecord record) {
     return record.json().startsWith(PREFIX);
@@ -36,9 +42,27 @@ public record DigestRecord(
     }
   }
 
-  static DigestRecord decodeJson(String json) {
+  /**
+   * Decodes a record. Every node repeats a digest, so {@code digestsByJson} keeps each one, and
+   * equal digests are one object.
+   */
+  static DigestRecord decodeJson(String json, Map<String, ListDigest> digestsByJson) {
+    int fieldStart = json.indexOf(DIGEST_FIELD);
+    if (fieldStart < 0) {
+      throw new HistoryFormatException("invalid digest of the final sweep: it has no field digest");
+    }
+    String digestJson = json.substring(fieldStart);
     try {
-      return MAPPER.readValue(json, DigestRecord.class);
+      ListDigest known = digestsByJson.get(digestJson);
+      if (known != null) {
+        Header header = MAPPER.readValue(json.substring(0, fieldStart) + "}", Header.class);
+        return new DigestRecord(header.transaction(), header.batchCounts(), known);
+      }
+      DigestRecord record = MAPPER.readValue(json, DigestRecord.class);
+      if (digestJson.indexOf('}') == digestJson.length() - "}}".length()) {
+        digestsByJson.put(digestJson, record.digest()); // No other field follows it.
+      }
+      return record;
     } catch (JsonProcessingException e) {
       throw new HistoryFormatException(
           "invalid digest of the final sweep: " + e.getOriginalMessage(), e);

@@ -31,14 +31,14 @@ final class SampleExtents {
     }
 
     /** Returns the union of {@code ranges}, as disjoint ranges in ascending order. */
-  static List<Range> mergeOverlaps(List<Range> ranges) {
-    List<Range> merged = new ArrayList<>();
-    for (Range range : ranges.stream().sorted(Comparator.comparingDouble(Range::min)).toList()) {
-      boolean overlapsLast = !merged.isEmpty() && merged.getLast().overlaps(range);
-      merged.add(overlapsLast ? merged.removeLast().mergeWith(range) : range);
+    static List<Range> mergeOverlaps(List<Range> ranges) {
+      List<Range> merged = new ArrayList<>();
+      for (Range range : ranges.stream().sorted(Comparator.comparingDouble(Range::min)).toList()) {
+        boolean overlapsLast = !merged.isEmpty() && merged.getLast().overlaps(range);
+        merged.add(overlapsLast ? merged.removeLast().mergeWith(range) : range);
+      }
+      return merged;
     }
-    return merged;
-  }
   }
 
   private record BlockRange(int blockIndex, Range readings) {}

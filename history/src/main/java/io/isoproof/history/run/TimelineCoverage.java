@@ -1,6 +1,5 @@
 package io.isoproof.history.run;
 
-import java.util.Collection;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.ClockId;
@@ -8,6 +7,7 @@ import io.isoproof.history.run.SampleExtents.Range;
 import io.isoproof.history.time.StampMapper;
 import io.isoproof.history.time.Timeline;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -154,9 +154,7 @@ final class TimelineCoverage {
               (double) (isEnd ? mapper.getLatestEnd(stamp) : mapper.getEarliestStart(stamp));
           windows.merge(
               clock,
-              new Range(
-                  reading - (isEnd ? 0 : windowMicros),
-                  reading + (isEnd ? windowMicros : 0)),
+              new Range(reading - (isEnd ? 0 : windowMicros), reading + (isEnd ? windowMicros : 0)),
               Range::mergeWith);
         }
       }

@@ -3,8 +3,8 @@ package io.isoproof.checker.inference.key;
 import io.isoproof.checker.storage.Storage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,8 @@ public final class ActiveKeys {
     state.countedBytes = byteCount;
     int clock = KeySpaceClocks.findClock(state.key);
     long reading = clocks.getReading(clock) + computeIdleRanks(state);
-    deadlines.set(state.activeIndex, canArchive(state) ? reading << CLOCK_BITS | clock : NO_DEADLINE);
+    deadlines.set(
+        state.activeIndex, canArchive(state) ? reading << CLOCK_BITS | clock : NO_DEADLINE);
   }
 
   public boolean isRetired(KeyState state, KeySpaceClocks clocks) {
@@ -152,16 +153,23 @@ public final class ActiveKeys {
     if (usedBytes <= budgetBytes / 16 * 15) {
       return List.of();
     }
-    List<KeyState> sorted =
-        states.stream()
-            .filter(ActiveKeys::canArchive)
-            .sorted(Comparator.comparingLong(state -> state.endRank))
-            .toList();
+    // Sorting the states themselves would load each one from memory for every comparison.
+    long[] endRanks = new long[states.size()];
+    long[] indexes = new long[states.size()];
     int count = 0;
-    for (long bytes = usedBytes; count < sorted.size() && bytes > budgetBytes / 8 * 7; count++) {
-      bytes -= sorted.get(count).countedBytes;
+    for (int index = 0; index < states.size(); index++) {
+      if (deadlines.getLong(index) != NO_DEADLINE) {
+        endRanks[count] = states.get(index).endRank;
+        indexes[count++] = index;
+      }
     }
-    return sorted.subList(0, count);
+    LongArrays.quickSort(endRanks, indexes, 0, count);
+    List<KeyState> excess = new ArrayList<>();
+    for (long bytes = usedBytes; excess.size() < count && bytes > budgetBytes / 8 * 7; ) {
+      excess.add(states.get((int) indexes[excess.size()]));
+      bytes -= excess.getLast().countedBytes;
+    }
+    return excess;
   }
 
   /** Returns the limit of the spare states, and that of the spare arrays. */
@@ -170,9 +178,9 @@ public final class ActiveKeys {
   }
 
   /**
-   * Returns the idle period after which {@code state} counts as retired. After n operations at random times
-   * in a period T, the next one takes longer than x with the probability {@code (1 + x / T)^-n}. So
-   * the idle period follows each key's own rate, whatever the number of live keys is.
+   * Returns the idle period after which {@code state} counts as retired. After n operations at
+   * random times in a period T, the next one takes longer than x with the probability {@code (1 + x
+   * / T)^-n}. So the idle period follows each key's own rate, whatever the number of live keys is.
    */
   private long computeIdleRanks(KeyState state) {
     long usedRanks = state.endRank - state.firstRank;

@@ -2,8 +2,8 @@ package io.isoproof.checker.inference.key;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.checker.storage.Storage;
+import io.isoproof.history.digest.KeyRanges;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
