@@ -21,6 +21,7 @@ public enum JvmRole {
     List<String> options = new ArrayList<>(listProcessorCountOptions());
     options.add(formatFileOption("collector-reset"));
     options.add(formatFileOption(name().toLowerCase(Locale.ROOT).replace('_', '-')));
+    options.addAll(listClassArchiveOptions());
     options.addAll(List.of(extraOptions));
     return options;
   }
@@ -29,6 +30,21 @@ public enum JvmRole {
     return "@"
         + Path.of(System.getProperty("isoproof.home", ""), "conf", "jvm", name + ".options")
             .toAbsolutePath();
+  }
+
+  /** The launcher sets the property if bin/build-class-archives has archived this class path. */
+  private List<String> listClassArchiveOptions() {
+    String directory = System.getProperty("isoproof.classArchives");
+    if (directory == null) {
+      return List.of();
+    }
+    return switch (this) {
+      case AGENT, COMMAND, COORDINATOR, SUPERVISOR, WORKER ->
+          List.of("-XX:SharedArchiveFile=" + directory + "/default.jsa");
+      case RECORDER -> List.of("-XX:SharedArchiveFile=" + directory + "/zgc.jsa");
+      // The checker's reference size depends on the memory, and a monitor has another class path.
+      case LIVE_CHECKER, MONITOR -> List.of();
+    };
   }
 
   /** Returns the defaults that depend on this machine. The role's file can override them. */

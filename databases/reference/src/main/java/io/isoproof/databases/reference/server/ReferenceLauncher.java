@@ -54,6 +54,10 @@ public final class ReferenceLauncher implements NodeLauncher {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);
+    String archiveDirectory = System.getProperty("isoproof.classArchives");
+    if (archiveDirectory != null) {
+      command.add("-XX:SharedArchiveFile=" + archiveDirectory + "/default.jsa");
+    }
     if (Runtime.getRuntime().availableProcessors() == 1) {
       // C2 takes a third of a new leader's only core (journal/reference-one-core.md).
       command.add("-XX:TieredStopAtLevel=1");
