@@ -21,6 +21,7 @@ final class BlockEncoder {
   private final TransactionBlockBuilder builder = new TransactionBlockBuilder();
   private final TransactionBlock block = new TransactionBlock();
   private final ByteWriter writer = new ByteWriter();
+  private int maxWordCount;
 
   BlockEncoder(boolean stampsAreTimes, BlockStore store) {
     this.stampsAreTimes = stampsAreTimes;
@@ -31,6 +32,7 @@ final class BlockEncoder {
     for (Operation last : chunk.transactions) {
       addTransaction(last);
     }
+    store.recordWordCount(maxWordCount);
     builder.buildInto(block);
     writer.clear();
     BlockCodec.writeBlock(block, writer);
@@ -76,6 +78,7 @@ final class BlockEncoder {
   private void addMicroOperations(Operation operation, boolean hasResults) {
     long[] words = operation.words.elements();
     int end = operation.wordEnd;
+    maxWordCount = Math.max(maxWordCount, end - operation.wordStart);
     for (int index = 0, word = operation.wordStart;
         word < end;
         index++, word = operation.skipMicroOperation(word)) {

@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Keeps encoded blocks in an unlinked scratch file. Safe for concurrent use. */
@@ -19,10 +20,20 @@ final class BlockStore implements AutoCloseable {
   private final FileChannel channel;
   private final AtomicLong fileSize = new AtomicLong();
   private final Map<Integer, Extent> extents = new ConcurrentHashMap<>();
+  private final AtomicInteger maxWordCount = new AtomicInteger();
 
   BlockStore(ScratchSpace scratch) {
     this.scratch = scratch;
     this.channel = scratch.openFile();
+  }
+
+  /** Notes that a stored transaction has {@code wordCount} keys, lengths and elements. */
+  void recordWordCount(int wordCount) {
+    maxWordCount.accumulateAndGet(wordCount, Math::max);
+  }
+
+  int getMaxWordCount() {
+    return maxWordCount.get();
   }
 
   int getBlockCount() {

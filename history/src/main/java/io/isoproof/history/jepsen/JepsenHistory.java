@@ -155,6 +155,11 @@ public final class JepsenHistory implements HistorySource {
     store.close();
   }
 
+  /** Returns the most keys, lengths and elements that one transaction has. */
+  int getMaxWordCount() {
+    return store.getMaxWordCount();
+  }
+
   NameTable getNameTable() {
     return names;
   }

@@ -16,6 +16,12 @@ public final class JepsenImporter {
   /** Gives segments of about 50,000 typical transactions. Smaller ones compress worse. */
   private static final int BLOCKS_PER_TASK = 4;
 
+  /** A batch for each transaction would take half of an import's time. */
+  private static final int MAX_BATCH_SIZE = 256;
+
+  /** Far below the limit of a batch. A larger transaction has a batch of its own. */
+  private static final int MAX_BATCH_WORD_COUNT = 1 << 18;
+
   private JepsenImporter() {}
 
   /**
@@ -23,12 +29,14 @@ public final class JepsenImporter {
    * verifies that it can be read.
    */
   public static void importHistory(JepsenHistory history, Path runDirectory, int threadCount) {
+    int batchSize = Math.clamp(MAX_BATCH_WORD_COUNT / (history.getMaxWordCount() + 1), 1, MAX_BATCH_SIZE);
     try (HistoryWriter writer = new HistoryWriter(runDirectory, threadCount)) {
       for (int index = 0; index < history.getBlockCount(); index += BLOCKS_PER_TASK) {
         int start = index;
         int end = Math.min(start + BLOCKS_PER_TASK, history.getBlockCount());
         writer.appendAll(
             Math.toIntExact(history.getBlockBase(end) - history.getBlockBase(start)),
+            batchSize,
             () -> streamTransactions(history, start, end));
       }
       history.getGaps().forEach(writer::addGap);

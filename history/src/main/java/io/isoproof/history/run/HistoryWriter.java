@@ -25,12 +25,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Writes transactions as a sealed run directory with one copy. Each transaction becomes one batch,
- * and segments are encoded in the background. One thread owns an instance. I/O errors are {@link
+ * Writes transactions as a sealed run directory with one copy. Segments are
+ * encoded in the background. One thread owns an instance. I/O errors are {@link
  * UncheckedIOException}s.
  */
 public final class HistoryWriter implements AutoCloseable {
@@ -70,19 +71,24 @@ public final class HistoryWriter implements AutoCloseable {
 
   /** Adds one transaction. The stamps of all transactions added this way are on one clock. */
   public void append(RecordedTransaction transaction) {
-    bufferBatch(streams.encodeTransaction(transaction));
+    bufferBatch(streams.encodeTransactions(List.of(transaction)));
   }
 
   /**
    * Adds transactions as {@link #append(RecordedTransaction)} does, on a background thread.
    *
+   * @param batchSize the number of transactions that share a batch, whose size limit they must fit
    * @param transactions supplies exactly {@code transactionCount} transactions
    */
-  public void appendAll(int transactionCount, Supplier<Stream<RecordedTransaction>> transactions) {
+  public void appendAll(
+      int transactionCount, int batchSize, Supplier<Stream<RecordedTransaction>> transactions) {
     flushBuffer();
-    StreamBuilders reserved = streams.reserveTransactions(new int[transactionCount]);
+    int batchCount = Math.ceilDiv(transactionCount, batchSize);
+    StreamBuilders reserved = streams.reserveBatches(batchCount, transactionCount);
     submitSegments(
-        transactionCount, () -> transactions.get().map(reserved::encodeTransaction), List.of());
+        batchCount,
+        () -> transactions.get().gather(Gatherers.windowFixed(batchSize)).map(reserved::encodeTransactions),
+        List.of());
   }
 
   /** Adds a copy of {@code block}, whose times become stamps of one shared clock. */
@@ -173,27 +179,27 @@ public final class HistoryWriter implements AutoCloseable {
         sampleBatches);
   }
 
-  /** Reserves a file number for each row, because any row can end a segment. */
+  /** Reserves a file number for each batch, because any batch can end a segment. */
   private void submitSegments(
-      int rowCount, Supplier<Stream<Batch>> rowBatches, List<Batch> sampleBatches) {
+      int batchCount, Supplier<Stream<Batch>> rowBatches, List<Batch> sampleBatches) {
     long firstFileNumber = nextFileNumber;
-    nextFileNumber += rowCount + 1;
+    nextFileNumber += batchCount + 1;
     submitTask(
         () -> {
           Iterator<Batch> rows = rowBatches.get().iterator();
           List<Batch> batches = new ArrayList<>();
           long weight = 0;
-          for (int row = 0; row < rowCount; row++) {
+          for (int index = 0; index < batchCount; index++) {
             batches.add(rows.next());
             weight += weighBatch(batches.getLast());
             if (weight > MAX_SEGMENT_WEIGHT) {
-              writeSegment(firstFileNumber + row, batches);
+              writeSegment(firstFileNumber + index, batches);
               batches.clear();
               weight = 0;
             }
           }
           batches.addAll(sampleBatches);
-          writeSegment(firstFileNumber + rowCount, batches);
+          writeSegment(firstFileNumber + batchCount, batches);
         });
   }
 

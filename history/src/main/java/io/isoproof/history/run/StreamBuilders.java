@@ -28,9 +28,7 @@ final class StreamBuilders {
 
   /** Skips one transaction on each of {@code streams}; returns an instance that encodes those. */
   StreamBuilders reserveTransactions(int[] streams) {
-    StreamBuilders reserved = new StreamBuilders();
-    reserved.batchCounts.putAll(batchCounts);
-    reserved.invocationCounts.putAll(invocationCounts);
+    StreamBuilders reserved = copyCounts();
     for (int stream : streams) {
       batchCounts.addTo(stream, 1);
       invocationCounts.addTo(stream, 1);
@@ -38,18 +36,39 @@ final class StreamBuilders {
     return reserved;
   }
 
-  Batch encodeTransaction(RecordedTransaction transaction) {
-    request.copyTransaction(transaction);
-    encoder.addCompletion(
-        new Completion(
-            addInvocation(0),
-            transaction.outcome(),
-            transaction.process(),
-            transaction.timing(),
-            transaction.node(),
-            transaction.error(),
-            transaction.databaseTransactionId()),
-        request);
+  /** As {@link #reserveTransactions}, for calls of {@link #encodeTransactions}. */
+  StreamBuilders reserveBatches(int batchCount, int transactionCount) {
+    StreamBuilders reserved = copyCounts();
+    if (batchCount > 0) {
+      batchCounts.addTo(0, batchCount);
+      invocationCounts.addTo(0, transactionCount);
+    }
+    return reserved;
+  }
+
+  private StreamBuilders copyCounts() {
+    StreamBuilders copy = new StreamBuilders();
+    copy.batchCounts.putAll(batchCounts);
+    copy.invocationCounts.putAll(invocationCounts);
+    return copy;
+  }
+
+  /** Returns one batch of stream 0. */
+  Batch encodeTransactions(List<RecordedTransaction> transactions) {
+    encoder.setNextInvocation(invocationCounts.addTo(0, transactions.size()));
+    for (RecordedTransaction transaction : transactions) {
+      request.copyTransaction(transaction);
+      encoder.addCompletion(
+          new Completion(
+              encoder.addInvocation(request),
+              transaction.outcome(),
+              transaction.process(),
+              transaction.timing(),
+              transaction.node(),
+              transaction.error(),
+              transaction.databaseTransactionId()),
+          request);
+    }
     return finishBatch(0);
   }
 

@@ -159,7 +159,7 @@ class JepsenExporterTest {
     try (HistoryWriter writer = new HistoryWriter(directory, 1)) {
       for (int start = 0; start < transactions.size(); start += 10) {
         List<RecordedTransaction> part = transactions.subList(start, start + 10);
-        writer.appendAll(part.size(), part::stream);
+        writer.appendAll(part.size(), 4, part::stream);
       }
       writer.seal();
     }
