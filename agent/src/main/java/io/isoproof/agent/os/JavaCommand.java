@@ -2,10 +2,10 @@ package io.isoproof.agent.os;
 
 import java.lang.management.ManagementFactory;
 import java.net.URI;
-import java.net.URL;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Builds command lines that run {@code isoproof} with this JVM's runtime and class path. */
 public final class JavaCommand {
@@ -38,11 +38,18 @@ public final class JavaCommand {
   /** Returns the command for {@code mainClass}, which needs only its own JAR and the JDK. */
   public static List<String> createStandaloneCommand(
       JvmRole role, Class<?> mainClass, String argument) {
-    URL location = mainClass.getProtectionDomain().getCodeSource().getLocation();
     List<String> command = new ArrayList<>(List.of(PROGRAM, JvmRole.formatFileOption("common")));
-    command.addAll(role.listOptions("-cp", Path.of(URI.create(location.toString())).toString()));
+    command.addAll(role.listOptions("-cp", findClassPathEntry(mainClass).toString()));
     command.addAll(List.of(mainClass.getName(), argument));
     return command;
+  }
+
+  /** A class from the archive of an installation that was moved has no code source. */
+  private static Path findClassPathEntry(Class<?> type) {
+    String name = type.getName().replace('.', '/') + ".class";
+    String url = Objects.requireNonNull(type.getResource("/" + name)).toString();
+    String root = url.substring(0, url.length() - name.length());
+    return Path.of(URI.create(root.replaceFirst("^jar:(.*)!/$", "$1")));
   }
 
   /** Returns the options with which this JVM was started. */

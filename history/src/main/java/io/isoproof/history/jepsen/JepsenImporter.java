@@ -29,7 +29,8 @@ public final class JepsenImporter {
    * verifies that it can be read.
    */
   public static void importHistory(JepsenHistory history, Path runDirectory, int threadCount) {
-    int batchSize = Math.clamp(MAX_BATCH_WORD_COUNT / (history.getMaxWordCount() + 1), 1, MAX_BATCH_SIZE);
+    int batchSize =
+        Math.clamp(MAX_BATCH_WORD_COUNT / (history.getMaxWordCount() + 1), 1, MAX_BATCH_SIZE);
     try (HistoryWriter writer = new HistoryWriter(runDirectory, threadCount)) {
       for (int index = 0; index < history.getBlockCount(); index += BLOCKS_PER_TASK) {
         int start = index;

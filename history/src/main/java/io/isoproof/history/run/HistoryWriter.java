@@ -30,9 +30,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Writes transactions as a sealed run directory with one copy. Segments are
- * encoded in the background. One thread owns an instance. I/O errors are {@link
- * UncheckedIOException}s.
+ * Writes transactions as a sealed run directory with one copy. Segments are encoded in the
+ * background. One thread owns an instance. I/O errors are {@link UncheckedIOException}s.
  */
 public final class HistoryWriter implements AutoCloseable {
 
@@ -87,7 +86,11 @@ public final class HistoryWriter implements AutoCloseable {
     StreamBuilders reserved = streams.reserveBatches(batchCount, transactionCount);
     submitSegments(
         batchCount,
-        () -> transactions.get().gather(Gatherers.windowFixed(batchSize)).map(reserved::encodeTransactions),
+        () ->
+            transactions
+                .get()
+                .gather(Gatherers.windowFixed(batchSize))
+                .map(reserved::encodeTransactions),
         List.of());
   }
 
