@@ -71,3 +71,21 @@ of memory during the second version's fifth runs: `mongodb-weak` then ended `unk
 
 The rotation finds MongoDB 4.2.6's bug later. It needs a commit on two shards at the moment of a failover: `hot` commits little, and
 `observer` writes one key. Any division of the time loses some of those moments, so that example keeps `shapes: standard`.
+
+## Queries, `index` and `long`
+
+- A plugin must know a key's table from the key alone, also in the sweep. Key spaces of their own at the end of the numbering would have
+  put 40 totals into every acknowledgement, so the index table has the upper half of each lane instead.
+- `index` has 8 appends a key and 70% reads. On paper, 4 appends and 50% reads would have exceeded 1.5 times the former keys.
+- `long` takes one worker of each ten, at a varying offset: every tenth worker would use one node of 2, 5 or 10. Its pausing workers choose
+  keys without lookahead, and its writers run 10 transactions a second, because a key must still be live when the snapshot begins.
+
+These runs shared 16 cores with a load of 60 to 100, so they committed several times less than the runs above. Seeds are 9101 to 9105.
+
+| Bug, with 32 workers | Seconds | Transactions | Shapes of the proofs |
+|---|---|---|---|
+| PostgreSQL 12.3, write skew | 10.8, 29.1, 22.1, 10.0, 12.9 | 19,000 to 78,000 | `hot`, and twice `index` too |
+| PostgreSQL 18 replicas, long fork | 18.8, 24.3, 18.9, 14.2, 10.3 | 19,000 to 65,000 | `observer`, and once `index` too |
+
+One run of `examples/nightly.yaml --duration 72s` there reached 34,716 transactions a second. 70.2% committed, each took 13.4 bytes, and it
+had 149,382 keys: 1.39 times what the standard shape alone is computed to have. `index` had 16% conflicts, `hot` 50% and `random` 46%.
