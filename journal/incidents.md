@@ -55,3 +55,4 @@ record before the seal, which delays every verdict, and a rule for a run that is
 
 - A night whose first page of incomplete keys confirms a loss has no provable loss in later pages.
 - Continuous losses that each crash interrupts, with a crash at the very end, look like losses before each crash.
+- Anomalies other than lost writes are sampled by their reader, so those that one read reveals share a proof.
