@@ -76,13 +76,28 @@ final class KeyPartition {
       analyzeKeys(groups, from, to, worker);
     }
     GroupedBlock last = groups.getLastBlock();
-    for (KeyState state : activeKeys.selectRetiredStates(last.endRank, last.clocks)) {
-      archiveKey(state, false, archive);
-    }
+    archiveRetiredKeys(activeKeys.selectRetiredStates(last.endRank, last.clocks), worker);
     groups.releaseBlocks();
     worker.regularAnalyzer.releaseBlocks();
     for (KeyState state : activeKeys.selectExcessStates()) {
       archiveKey(state, state.restoredRank > 0, archive);
+    }
+  }
+
+  /** Idle keys have left the processor's caches, so this loads them in slices, like a batch's. */
+  private void archiveRetiredKeys(List<KeyState> states, InferenceWorker worker) {
+    for (int from = 0; from < states.size(); from += PREFETCHED_GROUP_COUNT) {
+      List<KeyState> slice =
+          states.subList(from, Math.min(states.size(), from + PREFETCHED_GROUP_COUNT));
+      long sum = 0;
+      for (int offset = 0; offset < slice.size(); offset++) {
+        sum += slice.get(offset).prefetchFields();
+      }
+      for (int offset = 0; offset < slice.size(); offset++) {
+        sum += slice.get(offset).prefetchArrays() + index.prefetchKey(slice.get(offset).key);
+      }
+      worker.prefetcher.consumeSum(sum);
+      slice.forEach(state -> archiveKey(state, false, worker.archive));
     }
   }
 
