@@ -72,6 +72,14 @@ The cold check of 360 million takes 27.9 s (27.2 to 30.7), against 19.2 s on `05
 
 **The target is still missed.** A night has 22,000 pages, so 1 s on 4 cores allows 0.18 ms for each, or 90 ns for each changed edge.
 
+## A real broken database
+
+The generator's broken database changes every page in the sweep, because its retirement reads are stale and its commits are out of rank order. The reference store with `stale-read` at 0.5 does not.
+In a run of 2.5 million transactions under `strong-snapshot-isolation`, 1.7 million pairs were counted, and the seal, the final check and the report took 0.65 s on five shared cores.
+
+Where every page does change, a count takes 10 ms a page on one core, or 220 s for a night. Touching each of its 44 million changed edges once takes 0.5 s, so no exact method meets
+the target there. Taking in that sweep costs about twice as much as the count.
+
 ## What remains
 
 - Counting only the pairs whose edges have changed. A page's build knows them, but the old kinds of a pair need the number of copies of each

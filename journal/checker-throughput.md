@@ -77,3 +77,32 @@ first run was mostly idle for about 15 s in its middle, probably while the kerne
 
 Between 360 million and 3.6 billion under `80g`, a transaction adds 19.5 ns, and 430 ns of CPU. So 3.6 s of the 10.6 s at 360
 million, and 100 s of its CPU time, are still a fixed cost. Most of it is probably compilation, and it is the largest known headroom.
+
+## The fixed cost is deoptimization
+
+A profile of 360 million on 32 threads, by the tier of each sample's code, after the clock samples became lazy and [the rules got a fast path](live-throughput.md). That check took 11.0 s (10.0 to 11.7),
+against 13.5 s (13.0 to 15.4) at 0c36e30.
+
+| Period | Seconds | What ran |
+|---|---|---|
+| Start | 1.2 | The JVM, the command line, and opening 7,400 segments |
+| First batches | 3.3 | A third of the samples were in profiled C1 code, in bursts after each deoptimization |
+| Steady state | 4.3 | C2 code, on about 27 threads |
+| The sweep's lists | 1.2 | Mostly profiled C1 code again |
+| Search, freeing memory, report | 1.1 | The same, and 0.3 s in the kernel |
+
+Profiled code took 48 s of CPU, C2 code 130 s, and native code and the kernel 20 s. The last two give a floor of 4.7 s for this code on 32 threads, and 6.2 s with the start and the end.
+A deoptimized method's callees had been inlined, so they have only profiled code, whose counters all threads share.
+
+| Options, three alternating runs | 360 million | CPU, s | `broken-database`, 60 million | `wipe`, 60 million |
+|---|---|---|---|---|
+| None | 10.4 to 11.5 s | 233 to 257 | 8.0 to 8.4 s | 8.5 to 9.0 s |
+| `-TieredCompilation` | 9.2 to 10.2 s | 199 to 217 | | |
+| That, `FreqInlineSize=80` and `InlineSmallCode=1000` (kept) | 9.2 to 9.5 s | 197 to 201 | 6.6 to 6.7 s | 6.5 to 7.2 s |
+| Those three, and no uncommon traps | 9.6 to 10.2 s | 209 to 221 | 6.4 to 7.0 s | 7.0 to 7.2 s |
+| The inlining limits and no uncommon traps, with tiers | 9.3 to 9.9 s | 202 to 218 | 6.3 to 6.7 s | 6.8 to 7.3 s |
+
+No gain, in one run each: `--memory 24g`, scratch files in memory, 24 compiler threads, `MaxInlineLevel=5` and 24 worker threads. With 16 threads the check took 12.5 s instead of 11.7 s,
+so the VM's 32 processors are probably 16 cores. Wrong guess: that the scratch files' page faults mattered.
+
+The target of 7 s is missed. It needs both a quarter less work in the steady state, whose profile is flat, and compiled code from the start, which this JDK's cache cannot hold.

@@ -1,0 +1,68 @@
+# The live checker's rate, and its last second
+
+## Problem
+
+A one-core checker took 9 to 12 minutes to catch up with a night, against a target of 4. One run at 350,000 transactions a second had its verdict after 188 s.
+The final check of a night took 2.6 s, against 1 s. Nobody had profiled a live checker on the rotating shapes.
+
+Unless stated, figures are from `bin/benchmark live` and a sampling profiler, on one core of a shared Intel Xeon at 2.1 GHz, with `-XX:MaxRAM=4g`. Equal code differed by up to 30% at
+different times, so variants ran at the same time. "Recorded" is a run of the default rotation with 11 million transactions and one rare anomaly.
+
+## Roofline
+
+Four minutes for 360 million allow 667 ns a transaction. A generated transaction has 2.5 operations and, with process order, 3.5 edges.
+
+| Stage | Floor, ns (estimated: 2 ns for each value and pass, 12 for a random cache line) | Before | After |
+|---|---|---|---|
+| Receive, verify and store 14 bytes | 15 | 60 | The same |
+| Decode, convert stamps, pack times, index samples | 45 | 140 | The same |
+| Group by key, and process order | 30 | 60 | The same |
+| Fetch a key's operations and state | 25 | 45 | The same |
+| Rules and edges | 45 | 210 | 110 |
+| Archive | 30 | 95 | The same |
+| Build pages | 40 | 90 | 85 |
+| Search | 10 | 40; 220 when recorded | 40; 130 |
+
+The floors add up to 240 ns. After the rules, no method has more than 5% of the profile.
+
+## Changes
+
+| Finding | Change | Its own gain |
+|---|---|---|
+| The rules mispredict several branches for each operation | `RegularKeyAnalyzer` splits a key's operations without branches, verifies them together, and only then changes the state | Rules from 207 to 114 ns, in a cold check |
+| A pause was eight times the last search, whose work is proportional to the last pause. So pauses grow geometrically once searching takes an eighth of the time, and the backlog is searched at the end | Pages that are built anyway are searched every 2 million transactions, and all pages only when the checker is current | `SearchScheduleTest` has the bound. The run of 188 s was not repeated on a fleet |
+| Streams interleave, so every recorded page has a real-time inversion, and each of its rows was a root | Only the inverted ok rows are roots | Search of the recorded run from 220 to 130 ns |
+| In a rotation, a shape's live keys retired during the other turns, got predicted edges, and were restored. In a fleet night, archiving idle keys and restoring keys took 17% of the samples | Idle time counts only the transactions of the key's own key space | Not timed alone |
+| Idle keys are archived from cold memory | They are prefetched in slices | Not timed alone |
+| Table lookups miss the TLB | Huge pages | 5 to 8% of the CPU time |
+| The optimizing compiler takes 15 s of the core | `FreqInlineSize=80`, `InlineSmallCode=1000` | The recorded run from 35.6 to 31.6 s of CPU, and 60 million generated transactions from 63 to 57 s |
+| With many threads, a step woke all of them for one block, and a search's pause counted only wall time | A step uses about one thread for each block, and the pause counts every thread's time | Not measured on 32 cores |
+| With 495,000 live keys, choosing the keys to evict took 11% | It sorts their ranks instead of the states | With the other changes, 58 to 49 s for 20 million |
+
+A current checker announces anomalies as early as before on one core. With N busy threads the pause is up to N times as long, and a checker that is catching up is 2 to 4 million transactions behind what it has read.
+
+## The final check
+
+The recorded run took 2.8 s from the seal to the written report, and now takes 0.5 to 0.6 s.
+
+| Finding | Change | Its own gain |
+|---|---|---|
+| The optimizing compiler took half of the core, for code that runs once | Its threads get a nice value of 10 when the workload ends | Its samples after the seal fell from 40% to 7% |
+| Installing the report reads results.json back, in code that had never run | The warm-up reads it too | About 0.1 s |
+| A permitted type without a page of its own is searched in 24 pages, chosen anew whenever the page count changes | The choice is stable, results are cached by footprint, nearby roots share one sort, and a last warm-up runs while the database settles | Examples from 0.46 s to 0.02 s; 0.15 s if dead workers change their pages |
+| In a fleet night, three quarters of the final check went to supplementary timelines. Each covered about 6 s around a stall of 0.3 s, on four clocks | They have times only within 200 ms of the uncertain period | Not measured on a night |
+| Each poll sorted all control records, and each node's copy of a digest was parsed | Records stay sorted, and equal digests are parsed once | Parsing from 1.1 to 0.4 s with 495,000 live keys |
+| With that many keys, the sweep changes every page, and each search during it took 2.5 s | Searches pause for twice their work until the incomplete keys are listed | The listing waited 1.1 s instead of 2.6 s |
+
+## Counts during the run
+
+A run with 33 clusters showed 83 cycles until its end, and then reported 7. The likely cause is the premature retirement above: two unread appends are predicted in rank order, and a wrong guess
+closes a cycle. The interim totals now omit every cycle through such a writer. A unit test has the smallest case; the run was not repeated.
+
+## What remains
+
+- With 495,000 live keys, one rebuild and search of all their pages follows the last read: 3 s at 20 million transactions.
+- A dead worker's open invocations get their ranks at the seal, and rebuild the pages around its death. With two dead workers, the final check took 1.9 s instead of 0.5 s, before the supplementary timelines were clipped.
+- A recent key's list is recorded and compared once for each node.
+
+Wrong guess: that supplementary timelines occur only while a run starts, as they did on one machine.
