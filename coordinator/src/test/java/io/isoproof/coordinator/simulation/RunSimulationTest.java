@@ -495,6 +495,15 @@ class RunSimulationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      longs = {202562, 73100457, 73100807, 73101612, 73102417, 73102487, 73102557, 73102802})
+  void overlappingClockOffsetAvoidsTheCrashedNode(long seed) {
+    assertThat(
+            runSchedule(seed, Dimensions.WITH_IMPAIRMENTS, RandomSchedule::runSchedule).violation())
+        .isNull();
+  }
+
   /** Runs {@code seed} without a {@link ScheduleVariation}. */
   private static void assertNoViolation(long seed) {
     assertThat(runSchedule(seed, Dimensions.BASIC, RandomSchedule::runSchedule).violation())

@@ -29,7 +29,8 @@ final class FaultBurst {
 
   /**
    * Returns {@code fault} as it can join the earlier faults, if it can. A further fault that halts
-   * processes targets a minority, which the coordinator chooses from those that are down first.
+   * processes targets a minority, which the coordinator chooses from those that are down first. A
+   * fault that impairs a node never follows one, because it has no effect on a halted target.
    */
   Optional<FaultSpecification> admitFault(FaultSpecification fault) {
     if (faults.isEmpty() || faults.size() == options.concurrency()) {
@@ -46,11 +47,12 @@ final class FaultBurst {
                         ? processCount
                         : Math.max(1, other.targets().size()))
             .sum();
-    if (haltedCount == 0 || !fault.effect().haltsTargets()) {
+    if (haltedCount == 0 || fault.impairsLinks()) {
       return Optional.of(fault);
     }
     boolean canHaltMore =
-        haltedCount < (processCount - 1) / 2
+        fault.effect().haltsTargets()
+            && haltedCount < (processCount - 1) / 2
             && fault.targets().isEmpty()
             && REPLACEABLE_SELECTORS.contains(fault.selector());
     return canHaltMore
