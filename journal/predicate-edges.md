@@ -36,6 +36,9 @@ An item type's graph is a subgraph of its predicate type's, so the types fit the
 search. But a cyclic page would be searched twice as often. So the search replaces each predicate type by its item type until inference
 has seen a missing row. At that moment it repeats only the pages that were cyclic or undecided.
 
+Checking 4 million transactions of the standard shape with four threads took 8.8, 8.7 and 7.7 s of user CPU before the change, and 8.5, 8.1
+and 8.1 s after it, alternately on a busy machine.
+
 An item edge takes precedence without a rule of its own: the item types come first, and a cycle gets the first type that its edges allow.
 
 A wrong guess: the `every-anomaly` benchmark would work unchanged. Its database had ordinary write skew in every page, which hid the planted

@@ -87,5 +87,8 @@ These runs shared 16 cores with a load of 60 to 100, so they committed several t
 | PostgreSQL 12.3, write skew | 10.8, 29.1, 22.1, 10.0, 12.9 | 19,000 to 78,000 | `hot`, and twice `index` too |
 | PostgreSQL 18 replicas, long fork | 18.8, 24.3, 18.9, 14.2, 10.3 | 19,000 to 65,000 | `observer`, and once `index` too |
 
+With 400 workers and one seed, the long fork took 19.3 s. PostgreSQL 12.3 was `valid` after 60 s and 325,604 transactions: a miss, whose
+cause was not examined.
+
 One run of `examples/nightly.yaml --duration 72s` there reached 34,716 transactions a second. 70.2% committed, each took 13.4 bytes, and it
 had 149,382 keys: 1.39 times what the standard shape alone is computed to have. `index` had 16% conflicts, `hot` 50% and `random` 46%.
