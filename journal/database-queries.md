@@ -23,6 +23,8 @@ The reference store's leader keeps no state for a paused transaction. Each step 
 
 **Wrong guess:** that `long` cannot block other shapes, because it has its own keys. At MariaDB's SERIALIZABLE, a read of a missing row locks the gap around it, and in a new table that gap is every key. Of three runs with `long`, one committed nothing for 7 s, and another for 11.3 s of its 12 s, so a correct server was `unknown`. Two runs without `long` had no outage. Such reads hold no snapshot that could expire, so the plugin declares pauses only where no read locks.
 
+The same guess was wrong for PostgreSQL's SERIALIZABLE, which keeps the predicate locks of every transaction that overlaps an open one. With the stock `max_connections` of 100, which sizes the lock table, 3,377 of 53,901 transactions failed with "out of shared memory" (53200) at only 1,348 a second. Without `long`, none of 46,870 did. The table belongs to the whole server, and a run cannot enlarge that of an attached one, so this plugin declares no pauses at that level either.
+
 ## `external`
 
 The workload is planned before any client program runs, so the test file declares the operations. The program must confirm them too: a client that ran `key-range` as a read would return an empty list, which looks like a result without rows.

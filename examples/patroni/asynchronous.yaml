@@ -11,7 +11,7 @@ database:
   options:
     client-command: >
       exec "${TEST_DIRECTORY}/run-installed.sh" /usr/bin/python3 "${TEST_DIRECTORY}/patroni_client.py"
-    operations: key-range, secondary-index, pause
+    operations: key-range, secondary-index # At SERIALIZABLE, a pause exhausts the predicate locks.
     start-command: >
       exec "${TEST_DIRECTORY}/run-installed.sh" "${TEST_DIRECTORY}/start-node.sh" asynchronous
     supervisor: true

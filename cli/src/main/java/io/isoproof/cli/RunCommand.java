@@ -94,7 +94,7 @@ final class RunCommand implements Callable<Integer> {
       names = "--bug",
       paramLabel = "NAME",
       description =
-          "Plants a bug in the reference store: lost-update, read-skew, long-fork, dirty-read, stale-read, lost-write or skipped-fsync.")
+          "Plants a bug in the reference store: lost-update, read-skew, long-fork, dirty-read, stale-read, phantom, stale-index, expired-snapshot, lost-write or skipped-fsync.")
   @Nullable String bug;
 
   @Option(names = "--fail-fast", description = "Ends the workload at the first proven anomaly.")

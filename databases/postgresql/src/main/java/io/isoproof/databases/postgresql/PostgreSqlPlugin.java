@@ -66,9 +66,13 @@ public final class PostgreSqlPlugin implements DatabasePlugin {
     return Set.of(ReadPattern.KEY_RANGE, ReadPattern.SECONDARY_INDEX);
   }
 
+  /**
+   * An open serializable transaction keeps the predicate locks of all that overlap it. A pause
+   * would exhaust the server's shared lock table (journal/database-queries.md).
+   */
   @Override
   public boolean supportsPauses(Map<String, String> options) {
-    return true;
+    return !options.getOrDefault(SqlOptions.ISOLATION, "serializable").equals("serializable");
   }
 
   @Override

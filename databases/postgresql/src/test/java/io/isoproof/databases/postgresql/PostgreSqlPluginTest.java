@@ -65,6 +65,13 @@ class PostgreSqlPluginTest {
     assertThat(command.arguments()).contains("--max_replication_slots=21", "--max_wal_senders=32");
   }
 
+  @ParameterizedTest
+  @CsvSource({"serializable, false", "repeatable-read, true", "read-committed, true"})
+  void pausesOnlyWithoutPredicateLocks(String isolation, boolean expected) {
+    assertThat(new PostgreSqlPlugin().supportsPauses(Map.of("isolation", isolation)))
+        .isEqualTo(expected);
+  }
+
   @Test
   void rejectsSerializableReadsOnReplicas() {
     var cluster =
