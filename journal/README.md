@@ -28,8 +28,10 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Telling loss from lag on every node](durability.md)
 - [Digests in the final sweep](sweep-digests.md)
 - [The speed of the final sweep](sweep-speed.md)
+- [A reader beside each node](node-readers.md)
 - [A key that cannot be read ends no other read](unreadable-keys.md)
 - [The coordinator's and the workers' part of the time to the verdict](time-to-verdict.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Checker and proofs
 
@@ -40,10 +42,12 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Many live keys, and histories without final reads](key-ordered-batches.md)
 - [Proving cycles that span a history](long-cycles.md)
 - [What a read proves under read-uncommitted](dirty-reads.md)
+- [Predicate edges](predicate-edges.md)
 - [Counting anomalies, and a verdict for each cluster](anomaly-counts.md)
 - [The check's memory limit](memory-limit.md)
 - [Start-up time of `check`](check-start-up.md)
 - [From the end of the sweep to the verdict](live-check.md)
+- [The live checker's rate, and its last second](live-throughput.md)
 - [How a live checker reads the history](network-checker.md)
 - [Proofs](proofs.md)
 - [A second verifier, from the format's page](standalone-verifier.md)
@@ -56,11 +60,13 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Stopping a server under a wrapper (replaced)](stop-rule.md)
 - [Following logs](log-following.md)
 - [The fault log](fault-log.md)
+- [Kinds of fault](fault-types.md)
 - [Applying a fault on time](fault-lateness.md)
 - [Faults on a cluster that is recovering](fault-recovery.md)
 - [When a fault is healed, and when a run gives up](healed-faults.md)
 - [Partitions between nodes that share a machine](partitions.md)
 - [Clock offsets for packed nodes](clock-offsets.md)
+- [Volumes for power loss and disk faults](volumes.md)
 
 ## Runs, fleets and outcomes
 
@@ -79,6 +85,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 ## Results
 
 - [One record for results.json](typed-results.md)
+- [Incidents](incidents.md)
 - [The HTML report](report.md)
 - [One report for a run with cells](merged-report.md)
 
@@ -89,6 +96,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Commands are not stored with a run](command-text.md)
 - [Finding a plugin's mistakes](conformance.md)
 - [Reproducing the known bugs of real databases](real-databases.md)
+- [Queries and pauses in the databases](database-queries.md)
 - [Galera stalls without a fault](galera-stall.md)
 - [Reference store: deliberate bugs](reference-bugs.md)
 - [Reference store: the commit path](reference-replication.md)
