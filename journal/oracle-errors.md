@@ -11,6 +11,8 @@ the oracle changes only where it misreads the ground truth. The first three seed
 | 313332 | A partition is stuck on all nodes, so that all are read. The isolated one failed `convergence`, and after `heal` a correct database gave exit 4 | The product | A lag or a silence under a stuck fault has the status `stuck`. If the fault heals, the sweep starts again |
 | 374388 | A broken route makes a standby fence two agents. The old coordinator's only prober is on its own machine, and it logs a machine as lost that two others reach | The product. Rule 4 needs two machines, and the exception for small fleets counted reporting agents | One prober decides only if no other machine answers its probes |
 | 396697 | A replica stalls before it applies the marker, so `heal` does not sweep: exit 2 | The oracle. Rule 1 needs the marker on every reachable node, and the oracle looked only in the cluster's log | The marker must have committed before a readable node's stall |
+| 73100837 | A coordinator's machine crashes just before the confirmation of a lost write, and the sweep takes 26.5 s | The oracle. A successor repeats the sweep, including the wait of `timeouts.reread` | That wait counts twice if a coordinator fails during such a sweep |
+| 73100741 | A node hangs, loses its monitor, is restarted for that, and passes `convergence` | The oracle. Only a reboot could end a hang | The loss of a monitor can too |
 
 These seeds have a `ScheduleVariation`, and the oracle was wrong in each.
 

@@ -83,6 +83,19 @@ CPU times are from six cores of a shared machine, where two runs of one build di
 | A process sends a batch every 25 ms during the sweep, unless a session waits | Not timed alone |
 | One process reads a share of the recent keys on all nodes, so that a block stores their equal lists once | Not timed |
 
+### Result
+
+`bin/benchmark sweep --nodes 9` on a dedicated 32-core machine, alternately. All its processes are new, so it compiles more than a run does.
+
+| Commit | Sweep, s | CPU s: each of nine nodes; four workers; five recorders | µs a read |
+|---|---|---|---|
+| `0c36e30` | 26.4; 24.7; 22.7 | 37 to 46; 41 to 53; 12 to 15 | 4.9 |
+| `f6947827` | 8.5; 8.2; 8.9 | 8.4 to 10.4; 24 to 27; 4.6 to 5.4 | 1.7 |
+
+That is still four times the limit. The build before whole-range requests took 8.9 and 8.6 s on another such machine, so their gain is within the noise.
+
+With 7 s of reads, the simulator's longest times to the verdict after the loss of a machine are 12.9 s for a checker's, 13.6 s for a recorder's, 20.5 s for a worker's, 27.8 s for a node's and **30.4 s** for the coordinator's, whose successor reads everything again. With 5 s, all are under 28 s.
+
 ### What failed
 
 - **Faster decoding.** Four loops, with and without branches, took 107 to 116 ns a list. The allocation and the loop's exit are the cost, not the bytes.

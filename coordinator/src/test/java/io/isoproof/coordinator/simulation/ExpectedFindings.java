@@ -150,19 +150,28 @@ record ExpectedFindings(RunTruth truth) {
   }
 
   private boolean staysBroken(Node node) {
-    return truth.isBroken(node) && !isRepairedByReboot(node);
+    return truth.isBroken(node) && !isRepairedByRestart(node);
   }
 
-  /** Returns whether a reboot ended the node's hang before its time to answer was over. */
-  private boolean isRepairedByReboot(Node node) {
+  /**
+   * Returns whether a reboot or the loss of its monitor ended the node's hang before its time to
+   * answer was over.
+   */
+  private boolean isRepairedByRestart(Node node) {
     long brokenMillis = node.database().brokenMillis;
     return node.database().defect == DatabaseDefect.NODE_HANGS
         && brokenMillis - truth.observer.attemptStartMillis
             < truth.run.configuration.timeouts().recovery().toMillis()
-        && truth.hasFailure(
-            brokenMillis,
-            brokenMillis + SimulatedFleet.TICK_MILLIS,
-            failure -> failure.cutsPower() && failure.machine().equals(node.machine()))
+        && (truth.hasFailure(
+                brokenMillis,
+                brokenMillis + SimulatedFleet.TICK_MILLIS,
+                failure -> failure.cutsPower() && failure.machine().equals(node.machine()))
+            || truth
+                .streamMonitorKillMillis(node)
+                .anyMatch(
+                    millis ->
+                        millis <= brokenMillis + SimulatedFleet.TICK_MILLIS
+                            && brokenMillis - millis < RunTruth.DETECTION_MILLIS))
         && truth.getSamples(node).serving().containsAny(brokenMillis, truth.endMillis);
   }
 
@@ -702,7 +711,7 @@ record ExpectedFindings(RunTruth truth) {
               || missesRecoveryAfterExit(node)
               || (hidesAppend && database.canReadDefectiveNode()));
     }
-    if (isRepairedByReboot(node) && !hasDefectiveReads(node)) {
+    if (isRepairedByRestart(node) && !hasDefectiveReads(node)) {
       // A sweep before the heal may have waited for longer.
       return Certainty.of(false, truth.healed);
     }

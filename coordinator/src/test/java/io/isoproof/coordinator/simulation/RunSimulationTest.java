@@ -462,6 +462,16 @@ class RunSimulationTest {
   }
 
   @Test
+  void successorWaitsForLostAppendsAgain() {
+    assertThat(runSchedule(73_100_837, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @Test
+  void nodeWhoseHangEndsWithItsMonitorDoesNotFailConvergence() {
+    assertThat(runSchedule(73_100_741, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @Test
   void replacedWorkerProcessMayLoseItsLastCount() {
     assertNoViolationWithAllDimensions(13_002_309);
   }

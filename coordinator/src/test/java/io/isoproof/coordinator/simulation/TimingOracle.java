@@ -117,7 +117,10 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
   private void checkSweep(SimulatedDatabase database, long startMillis, long endMillis) {
     boolean needsMove =
         truth.observer.getSamples(database).sweepWithoutRoute().containsAny(startMillis, endMillis);
-    long limitMillis = computeSweepLimitMillis(database) + (needsMove ? MOVE_DELAY_MILLIS : 0);
+    long limitMillis =
+        computeSweepLimitMillis(database)
+            + computeRepeatedRereadMillis(database, startMillis, endMillis)
+            + (needsMove ? MOVE_DELAY_MILLIS : 0);
     long firstEndMillis =
         Math.max(
             startMillis,
@@ -149,6 +152,19 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
         + (database.hasOccurred(DatabaseDefect.LOST_WRITE)
             ? run.configuration.timeouts().resolveReread().toMillis()
             : 0);
+  }
+
+  /** A successor repeats an unfinished sweep, and waits for the lost appends again. */
+  private long computeRepeatedRereadMillis(
+      SimulatedDatabase database, long startMillis, long endMillis) {
+    boolean isRepeated =
+        database.hasOccurred(DatabaseDefect.LOST_WRITE)
+            && truth.hasFailure(
+                failure ->
+                    truth.disturbsCoordinator(failure)
+                        && failure.startMillis() > startMillis
+                        && failure.startMillis() < endMillis);
+    return isRepeated ? run.configuration.timeouts().resolveReread().toMillis() : 0;
   }
 
   private long computeReplacementDelayMillis() {
