@@ -36,6 +36,19 @@ Three more were found by reasoning, and have tests:
 - A node that fills its volume would fail `node-exits`. The workload ends at 10% free, and an exit then is not judged. Growing the volume was rejected: a full host disk would still need this rule.
 - A write that fails just before the heal of `disk-full` can end the server just after it. The heal waits 3 s with exits allowed. Always restarting the node would need no such time, but would never test a server's own recovery.
 
+## Data outside the volume
+
+etcd with `--unsafe-no-fsync` and a `--data-dir` outside its node's directory passed a power loss of all nodes, and the verdict counted fsync as tested.
+
+| Option | Result |
+|---|---|
+| An option that declares where the data is | Rejected: the contract already names the place, and a declaration that nothing checks passes the same way |
+| Require that files on the volume change | Rejected: a log does that, and so does a database with only its WAL elsewhere |
+| Make the rest of the machine read-only for the node | Rejected on paper: it breaks sockets, services and containers |
+| Compare the device of each file that the node has open for writing | Chosen. The user declares the files without data, through two options that exist. It misses a file that is closed after each write |
+
+The agent checks at first readiness, which refuses the run, and before each fault, because a server may open its files later.
+
 ## Results
 
 Runs of 12 to 30 s at 300 to 1,000 transactions a second, with one or two faults on all nodes, on a shared machine at a load of up to 150 on 32 cores.
@@ -67,9 +80,13 @@ bin/isoproof run examples/mariadb-snapshot-isolation.yaml --duration 75s --worke
 
 That lost 16 appends in 30 crashes, and 6 in 32 power losses.
 
+A JDBC program without Isoproof agrees. On `mariadbd --no-defaults` 10.11.19, 16 connections each increment a row and 4 read all rows, at REPEATABLE READ. In 20 SIGKILLs, 57 values that a committed transaction had read were lost, and no acknowledged one.
+
 ## Smaller decisions
 
 - **Logs are synced before a power loss,** because they explain the result. That commits ext4's journal, as any fsync does, and writes no other file's pages. Copying them out would cost their whole size in each fault.
+- **Volatile files are deleted before the fence.** An agent that died between the two would otherwise leave lost writes beside surviving shared memory, which no power loss does.
+- **A fault waits for a stop in progress.** A freeze that began during a `restart` would block the shutdown, whose timeout fails `node-exits`.
 - **The canary is compared by content.** In a test, an append that was never synced came back as NUL bytes: ext4 had committed the new length alone.
 - **Space is reserved after `mkfs.ext4`,** and only if it is free: a failed `fallocate` takes all free space for a moment. A kept image is trimmed only when its run is finished, because a node that cannot get its space back in a `heal` would fail `node-exits`.
 - **`skipped-fsync` is a seccomp filter** on the thread that writes the Raft log. Ratis's "unsafe flush" still syncs a moment later, so by its design it would lose a write only in a race. A filter on the whole process would also hit RocksDB, whose corruption gives an exit and no proof.

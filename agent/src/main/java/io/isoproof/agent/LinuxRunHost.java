@@ -215,8 +215,16 @@ final class LinuxRunHost implements RunHost {
   }
 
   @Override
-  public void releaseVolumes(boolean mayResume) throws IOException {
-    processes.getVolumes().releaseVolumes(mayResume);
+  public Optional<FaultStatus> releaseVolumes(boolean mayResume) {
+    try {
+      processes.getVolumes().releaseVolumes(mayResume);
+      return Optional.empty();
+    } catch (IOException e) {
+      LOGGER.error("Cannot release the nodes' volumes: {}", e.getMessage());
+      return Optional.of(
+          FaultStatus.createLeftover(
+              String.valueOf(e.getMessage()), processes.formatHealCommand()));
+    }
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.isoproof.report;
 
 import io.isoproof.run.log.FaultRecord;
-import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.log.FaultState;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -14,9 +14,15 @@ final class FaultCoverage {
    * @param requiresMajority whether the other nodes would hide the effect on a minority
    */
   record Subject(String name, boolean requiresMajority, List<String> kinds) {
-    private boolean isTestedBy(FaultSpecification fault, int nodeCount) {
-      return kinds.contains(fault.kind())
-          && (!requiresMajority || 2 * fault.targets().size() > nodeCount);
+    private boolean isTestedBy(FaultRecord fault, int nodeCount) {
+      return kinds.contains(fault.specification().kind())
+          && (!requiresMajority
+              || (2 * fault.specification().targets().size() > nodeCount && !isPartial(fault)));
+    }
+
+    /** A stuck fault's detail is about its heal. Any other names a part without effect. */
+    private static boolean isPartial(FaultRecord fault) {
+      return fault.detail() != null && fault.state() != FaultState.STUCK;
     }
 
     private String formatDescription() {
@@ -37,11 +43,10 @@ final class FaultCoverage {
 
   /** Returns the subjects of no effective fault, in clusters of {@code nodeCount} nodes. */
   static List<Subject> listUntested(List<FaultRecord> faults, int nodeCount) {
-    List<FaultSpecification> effectiveFaults =
+    List<FaultRecord> effectiveFaults =
         faults.stream()
             .filter(FaultRecord::effective)
-            .map(FaultRecord::specification)
-            .filter(fault -> fault.role() == TargetRole.DATABASE)
+            .filter(fault -> fault.specification().role() == TargetRole.DATABASE)
             .toList();
     return SUBJECTS.stream()
         .filter(

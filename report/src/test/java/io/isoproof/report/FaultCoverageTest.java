@@ -35,6 +35,16 @@ class FaultCoverageTest {
         .startsWith("pauses");
   }
 
+  @Test
+  void powerLossThatMissesTargetsLeavesFsyncUntested() {
+    FaultRecord fault =
+        createFault(FaultTypes.POWER_LOSS, TargetRole.DATABASE, true, "n1", "n2", "n3");
+
+    assertThat(describeUntested(fault.withDetail("missed n1: it is starting; n2: it is starting")))
+        .startsWith("fsync");
+    assertThat(describeUntested(fault.toStuck("n1 is not ready", null))).startsWith("pauses");
+  }
+
   private static String describeUntested(FaultRecord... faults) {
     return FaultCoverage.formatSubjects(FaultCoverage.listUntested(List.of(faults), 3));
   }

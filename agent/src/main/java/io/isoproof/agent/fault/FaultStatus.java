@@ -23,6 +23,8 @@ public record FaultStatus(
     long confirmationMillis,
     @Nullable String missedTargets,
     @Nullable Interruption interruption) {
+  private static final long LEFTOVER_ID = -1;
+
   /**
    * What ended a fault's effect before its heal.
    *
@@ -49,6 +51,15 @@ public record FaultStatus(
     HEALED,
     /** Healing failed. The agent keeps retrying. */
     STUCK
+  }
+
+  /** Returns the status of something that the run's end cannot remove, and that no fault owns. */
+  public static FaultStatus createLeftover(String detail, String undoCommand) {
+    return new FaultStatus(LEFTOVER_ID, State.STUCK, detail, undoCommand, 0);
+  }
+
+  public boolean describesLeftover() {
+    return faultId == LEFTOVER_ID;
   }
 
   public FaultStatus(long faultId, State state, String detail) {

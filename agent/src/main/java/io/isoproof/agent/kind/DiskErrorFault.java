@@ -13,7 +13,7 @@ final class DiskErrorFault extends ImpairmentFault {
   }
 
   @Override
-  public String applyFault(FaultContext context) throws IOException {
+  String applyToVolume(FaultContext context) throws IOException {
     context.allowExits();
     getVolume(context).impairVolume(context.getFaultId(), Impairment.FAILING);
     return "a synced write to its volume fails";

@@ -17,7 +17,7 @@ final class DiskFullFault extends ImpairmentFault {
   }
 
   @Override
-  public String applyFault(FaultContext context) throws IOException {
+  String applyToVolume(FaultContext context) throws IOException {
     context.allowExits();
     getVolume(context).impairVolume(context.getFaultId(), Impairment.FULL);
     return "its volume has no free block";

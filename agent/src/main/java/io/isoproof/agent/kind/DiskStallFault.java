@@ -12,7 +12,7 @@ final class DiskStallFault extends ImpairmentFault {
   }
 
   @Override
-  public String applyFault(FaultContext context) throws IOException {
+  String applyToVolume(FaultContext context) throws IOException {
     getVolume(context).impairVolume(context.getFaultId(), Impairment.FROZEN);
     return "its volume is frozen";
   }

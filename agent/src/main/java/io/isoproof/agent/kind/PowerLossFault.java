@@ -17,7 +17,7 @@ final class PowerLossFault extends VolumeFault {
   }
 
   @Override
-  public String applyFault(FaultContext context) throws IOException {
+  String applyToVolume(FaultContext context) throws IOException {
     String evidence = context.killNode();
     if (isNodeAlive(context)) {
       throw new IOException("it is starting");

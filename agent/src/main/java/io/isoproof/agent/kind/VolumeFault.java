@@ -1,5 +1,6 @@
 package io.isoproof.agent.kind;
 
+import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessFaultContext;
 import io.isoproof.agent.volume.NodeVolume;
 import io.isoproof.agent.volume.VolumeRequirements;
@@ -16,6 +17,24 @@ abstract class VolumeFault implements NodeFaultType {
 
   static boolean isNodeAlive(FaultContext context) {
     return ProcessFaultContext.getControl(context).isAlive();
+  }
+
+  /** Applies the fault to a node that neither stops nor starts, and returns the evidence. */
+  abstract String applyToVolume(FaultContext context) throws IOException;
+
+  /** A stop is judged, so it must not meet a fault that begins after it. */
+  @Override
+  public final String applyFault(FaultContext context) throws IOException {
+    return ProcessFaultContext.runExclusively(
+        context,
+        () -> {
+          ProcessControl control = ProcessFaultContext.getControl(context);
+          if (!control.hasRunDirectory()) {
+            throw new IOException("it has never been ready, so its initialization is not synced");
+          }
+          control.requireFilesOnVolume();
+          return applyToVolume(context);
+        });
   }
 
   @Override

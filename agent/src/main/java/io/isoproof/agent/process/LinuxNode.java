@@ -12,6 +12,7 @@ import io.isoproof.agent.protocol.AgentRequest.StartProcess;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.agent.volume.NodeVolume;
 import io.isoproof.api.NodeCommand;
+import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -251,6 +252,7 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   @Override
   public void markReady() throws IOException {
     if (!hasRunDirectory()) {
+      requireFilesOnVolume();
       syncVolume(); // Initialization commands do not sync what they write.
     }
     resolveIdentityDirectory().assignToRun();
@@ -272,6 +274,16 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   @Override
   public NodeVolume getVolume() throws IOException {
     return volume == null ? super.getVolume() : volume;
+  }
+
+  @Override
+  public void requireFilesOnVolume() throws IOException {
+    Optional<String> problem =
+        volume == null ? Optional.empty() : volume.findOutsideFile(getProcesses().findMembers());
+    if (problem.isPresent()) {
+      throw new RequestFailedException(
+          RequestFailedException.Reason.INVALID_DECLARATION, problem.get());
+    }
   }
 
   @Override

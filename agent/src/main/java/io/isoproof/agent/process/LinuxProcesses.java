@@ -191,6 +191,10 @@ public final class LinuxProcesses {
     return logFollower;
   }
 
+  public String formatHealCommand() {
+    return planner.formatHealCommand();
+  }
+
   public NodeVolumes getVolumes() {
     return volumes;
   }

@@ -103,7 +103,7 @@ public final class NodeVolumes {
 
     @Override
     public List<Path> listLogFiles() throws IOException {
-      List<Path> files = new ArrayList<>();
+      List<Path> files = new ArrayList<>(List.of(logFiles.resolveOutput(name)));
       for (Path path : logFiles.askLogFiles(name)) {
         files.addAll(LogPaths.listAllFiles(path));
       }

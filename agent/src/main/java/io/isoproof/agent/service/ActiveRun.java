@@ -18,6 +18,7 @@ import io.isoproof.transport.RequestFailedException;
 import io.isoproof.transport.RequestFailedException.Reason;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -407,8 +408,8 @@ final class ActiveRun {
         }
         LOGGER.info("Ending run {}", getAssignment().runId());
         RunCompletion completion = endedRuns.addEnd(end.get()).completion();
-        statuses = healAndStop(!end.get().leaveNodesRunning(), deleteNodeData);
-        releaseMachine(!end.get().leaveNodesRunning(), completion);
+        statuses = new ArrayList<>(healAndStop(!end.get().leaveNodesRunning(), deleteNodeData));
+        releaseMachine(!end.get().leaveNodesRunning(), completion).ifPresent(statuses::add);
         if (completion != RunCompletion.UNFINISHED) {
           deleteWatermarks();
         }
@@ -489,7 +490,8 @@ final class ActiveRun {
     }
   }
 
-  private void releaseMachine(boolean areNodesStopped, RunCompletion completion) {
+  /** Returns the status of the volumes, if they remain. */
+  private Optional<FaultStatus> releaseMachine(boolean areNodesStopped, RunCompletion completion) {
     reportSender.stopReports();
     boolean clean = !supervisor.hasLiveProcess() && faults.getActiveFaults().isEmpty();
     try {
@@ -498,18 +500,15 @@ final class ActiveRun {
       LOGGER.error("Cannot remove the run's firewall rules: {}", e.getMessage());
       clean = false;
     }
+    Optional<FaultStatus> leftover =
+        areNodesStopped || !supervisor.hasLiveProcess()
+            ? runHost.releaseVolumes(completion == RunCompletion.UNFINISHED)
+            : Optional.empty();
     try {
-      if (areNodesStopped || !supervisor.hasLiveProcess()) {
-        runHost.releaseVolumes(completion == RunCompletion.UNFINISHED);
-      }
-    } catch (IOException e) {
-      LOGGER.error("Cannot release the nodes' volumes: {}", e.getMessage());
-      clean = false;
-    }
-    try {
-      runHost.releaseRun(!clean);
+      runHost.releaseRun(!clean || leftover.isPresent());
     } catch (IOException e) {
       LOGGER.error("Cannot record the end of the run: {}", e.toString());
     }
+    return leftover;
   }
 }

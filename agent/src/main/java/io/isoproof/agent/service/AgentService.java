@@ -330,7 +330,7 @@ public final class AgentService {
   /** A fault of an earlier run would affect the next one, whose log does not have it. */
   private static void rejectStuckFaults(String runId, List<FaultStatus> faults) throws IOException {
     for (FaultStatus fault : faults) {
-      if (fault.state() == FaultStatus.State.STUCK) {
+      if (fault.state() == FaultStatus.State.STUCK && !fault.describesLeftover()) {
         throw new IOException(
             "Fault %d of run %s is stuck: %s. Undo it with: %s"
                 .formatted(fault.faultId(), runId, fault.detail(), fault.undoCommand()));

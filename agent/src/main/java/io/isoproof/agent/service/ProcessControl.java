@@ -105,6 +105,9 @@ public interface ProcessControl {
     throw new IOException("it has no volume");
   }
 
+  /** Fails if the node has a volume, and has an undeclared file outside it open for writing. */
+  default void requireFilesOnVolume() throws IOException {}
+
   /** Makes all that has been written to the node's volume durable, if it has one. */
   default void syncVolume() throws IOException {}
 

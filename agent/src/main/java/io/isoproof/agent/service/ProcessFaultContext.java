@@ -11,7 +11,7 @@ import java.util.Map;
 /** One step of a fault on one supervised process. Thread-safe. */
 public final class ProcessFaultContext implements FaultContext {
   /** A change of the process's state, which returns the evidence. */
-  interface Transition {
+  public interface Transition {
     String runTransition() throws IOException;
   }
 
@@ -46,6 +46,12 @@ public final class ProcessFaultContext implements FaultContext {
   /** Gives a built-in kind the mechanisms that the plugin API lacks. */
   public static ProcessControl getControl(FaultContext context) {
     return ((ProcessFaultContext) context).process.getControl();
+  }
+
+  /** Runs a built-in kind's {@code transition} while the process neither stops nor starts. */
+  public static String runExclusively(FaultContext context, Transition transition)
+      throws IOException {
+    return ((ProcessFaultContext) context).guard.guardTransition(transition);
   }
 
   @Override

@@ -100,11 +100,13 @@ public interface RunHost {
   void archiveNodes(List<String> names, boolean deleteData);
 
   /**
-   * Unmounts the volumes of the stopped nodes, and fails if a loop device remains.
+   * Unmounts the volumes of the stopped nodes, and returns a stuck status if a loop device remains.
    *
    * @param mayResume whether the nodes may start again, and so keep their reserved space
    */
-  default void releaseVolumes(boolean mayResume) throws IOException {}
+  default Optional<FaultStatus> releaseVolumes(boolean mayResume) {
+    return Optional.empty();
+  }
 
   /**
    * Records the end of the run.

@@ -12,8 +12,8 @@ import java.nio.file.Path;
 import java.util.Optional;
 
 /**
- * The open root directory of a volume. Only this class freezes or shuts down a file system, and it
- * does so through the descriptor that it has verified, so it cannot hit one of the machine's own.
+ * The open root directory of a volume. Each freeze, shutdown and file of a fault goes through the
+ * descriptor that this class has verified, so it cannot hit one of the machine's own file systems.
  */
 final class MountedFileSystem implements Closeable {
   private static final long FIFREEZE = 0xC0045877L;
@@ -52,8 +52,9 @@ final class MountedFileSystem implements Closeable {
     return device;
   }
 
+  /** The result stays on this file system, even if another program unmounts it. */
   Path resolveFile(String name) {
-    return root.path().resolve(name);
+    return root.resolveOpenFile().resolve(name);
   }
 
   /** Writes a small file without syncing it, and returns its path. */

@@ -1,9 +1,12 @@
 package io.isoproof.agent.volume;
 
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.ProcessEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
@@ -154,6 +157,8 @@ public final class NodeVolume {
         () -> {
           requireImage();
           restoreVolume();
+          // If the agent dies midway, no volatile file may describe writes that are lost.
+          deleteVolatileFiles();
           preserveLogs();
           useFileSystem(
               fileSystem -> {
@@ -171,10 +176,36 @@ public final class NodeVolume {
                 }
               });
           restoreVolume();
-          for (Path file : owner.listVolatileFiles()) {
-            Files.deleteIfExists(file);
-          }
+          deleteVolatileFiles(); // The first deletion of a file on the volume was not synced.
         });
+  }
+
+  private void deleteVolatileFiles() throws IOException {
+    for (Path file : owner.listVolatileFiles()) {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  /**
+   * Describes a file that one of {@code processes} has open for writing, and that is neither on the
+   * volume nor declared as a log or as volatile. No fault would affect data in that file.
+   */
+  public Optional<String> findOutsideFile(List<ProcessEntry> processes) throws IOException {
+    Object deviceId = Files.getAttribute(image.mountPoint(), "unix:dev");
+    List<OpenFile> outsideFiles =
+        processes.stream()
+            .flatMap(process -> OpenFile.listWritableFiles(process).stream())
+            .filter(file -> !deviceId.equals(file.deviceId()))
+            .toList();
+    List<Path> declaredFiles = new ArrayList<>(owner.listLogFiles());
+    declaredFiles.addAll(owner.listVolatileFiles());
+    return outsideFiles.stream()
+        .filter(file -> declaredFiles.stream().noneMatch(file::isSameFile))
+        .findFirst()
+        .map(
+            file ->
+                "process %s writes to %s, which is outside the node's directory, where no power loss or disk fault reaches it. Move it into that directory or, if it holds no data, list it in log-files or volatile-files"
+                    .formatted(file.process().formatIdAndName(), file.path()));
   }
 
   private void requireImage() throws IOException {

@@ -171,7 +171,7 @@ record VolumeImage(Path file, Path mountPoint) {
   void awaitDetachment() throws IOException {
     if (!Polling.waitUntil(DETACH_TIMEOUT, () -> !isAttached())) {
       throw new IOException(
-          "%s is still attached to %s, because a process has a file on it open"
+          "%s is still attached to %s, because a process has a file on it open. Close that file first: 'fuser --mount DEVICE' lists the process"
               .formatted(file, LoopDevice.listDevices(file)));
     }
   }

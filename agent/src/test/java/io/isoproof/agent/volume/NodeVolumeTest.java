@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +176,55 @@ class NodeVolumeTest {
 
     assertThat(MountedFileSystem.openFileSystem(node.directory, imageWithSameName)).isEmpty();
     assertThat(MountedFileSystem.openFileSystem(root, node.image)).isEmpty();
+  }
+
+  @Test
+  void volumeThatAnotherProgramUnmountsIsFilledInsteadOfTheHostDisk() throws IOException {
+    // The outer volume is the host disk.
+    VolumeImage image = new VolumeImage(root.resolve("n2.img"), node.directory.resolve("n2"));
+    image.createImage(VOLUME_BYTES);
+    try (MountedFileSystem fileSystem = image.openFileSystem()) {
+      Commands.runCommand(List.of("umount", "--lazy", image.mountPoint().toString()));
+
+      Impairment.FULL.applyTo(fileSystem);
+
+      assertThat(image.mountPoint()).isEmptyDirectory();
+      assertThat(fileSystem.measureFreeBytes()).isZero();
+    }
+    image.awaitDetachment();
+  }
+
+  @Test
+  void volatileFileIsDeletedBeforeAnyWriteIsDiscarded() throws IOException {
+    Files.createDirectories(node.volatileFile.resolve("child"));
+    Files.writeString(dataFile, "SYNCED", StandardOpenOption.WRITE);
+
+    assertThatIOException().isThrownBy(node.volume::discardUnsyncedWrites);
+
+    assertThat(dataFile).hasContent("SYNCED");
+  }
+
+  @Test
+  void onlyUndeclaredWritableFileOutsideTheVolumeIsFound() throws Exception {
+    Path outsideFile = Files.createFile(root.resolve("outside"));
+    Files.createSymbolicLink(node.directory.resolve("link"), outsideFile);
+
+    assertThat(findOutsideFile("exec 3>>data 4<link 5>/dev/null 6>" + node.volatileFile)).isEmpty();
+    assertThat(findOutsideFile("exec 3>../deleted; rm ../deleted")).isEmpty();
+    assertThat(findOutsideFile("exec 3>>link").orElseThrow()).contains("writes to " + outsideFile);
+  }
+
+  private Optional<String> findOutsideFile(String script) throws Exception {
+    Process process =
+        new ProcessBuilder("sh", "-ec", script + "; echo; read line")
+            .directory(node.directory.toFile())
+            .start();
+    try {
+      assertThat(process.getInputStream().read()).isEqualTo('\n');
+      return node.volume.findOutsideFile(List.of(ProcessEntry.find(process.pid()).orElseThrow()));
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
   }
 
   @Test

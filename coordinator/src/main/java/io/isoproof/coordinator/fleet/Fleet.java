@@ -271,8 +271,12 @@ public final class Fleet {
         .filter(fault -> fault.state() == FaultStatus.State.STUCK)
         .map(
             fault ->
-                "fault %d is stuck on %s: %s. Undo it with: %s"
-                    .formatted(fault.faultId(), machine, fault.detail(), fault.undoCommand()))
+                "%s is stuck on %s: %s. Undo it with: %s"
+                    .formatted(
+                        fault.describesLeftover() ? "a volume" : "fault " + fault.faultId(),
+                        machine,
+                        fault.detail(),
+                        fault.undoCommand()))
         .toList();
   }
 

@@ -20,6 +20,7 @@ import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.LoopDevices;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
+import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -177,6 +178,88 @@ class VolumeFaultTest {
       waitUntil(
           "the agent reports the volume",
           () -> agent.call(new AgentRequest.GetStatus()).almostFullNodes().contains("n1"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL")
+  void nodeThatWritesOutsideItsVolumeIsRefusedOrMissed(
+      Environment environment, @TempDir Path directory) throws Exception {
+    // The file is open while the file 'open' exists.
+    String wrapper =
+        """
+        (while sleep 0.02; do
+           if test -e open; then exec 3>>../outside; touch is-open; else exec 3>&-; rm -f is-open; fi
+         done) & exec SERVER
+        """;
+    try (AgentFixture agent = AgentFixture.startWithWrapper(environment, directory, wrapper)) {
+      agent.setVolumeBytes(VOLUME_BYTES);
+      agent.startRun(RUN_ID, 1, Map.of());
+      long pid = agent.getProcess("n1").pid();
+      assertThat(agent.expectNoEffect(1, createFault("power-loss"))).contains("never been ready");
+
+      setOutsideFileOpen(agent, true);
+      assertThatIOException()
+          .isThrownBy(() -> agent.markReady("n1"))
+          .matches(
+              error ->
+                  RequestFailedException.hasReason(
+                      error, RequestFailedException.Reason.INVALID_DECLARATION))
+          .withMessageContaining("nodes/outside, which is outside the node's directory");
+      setOutsideFileOpen(agent, false);
+      agent.markReady("n1");
+      setOutsideFileOpen(agent, true);
+
+      assertThat(agent.expectNoEffect(2, createFault("power-loss"))).contains("nodes/outside");
+      assertThat(agent.getProcess("n1").pid()).isEqualTo(pid);
+    }
+  }
+
+  private static void setOutsideFileOpen(AgentFixture agent, boolean isOpen) throws IOException {
+    Path request = agent.resolveRunFile("nodes/n1/open");
+    if (isOpen) {
+      Files.createFile(request);
+    } else {
+      Files.delete(request);
+    }
+    waitUntil(
+        "n1 has opened or closed the file",
+        () -> Files.exists(request.resolveSibling("is-open")) == isOpen);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL")
+  void diskStallWaitsForAStopInProgress(Environment environment, @TempDir Path directory)
+      throws Exception {
+    String wrapper =
+        "(trap 'sleep 1; touch stopped; exit' TERM; while :; do sleep 0.05; done) & exec SERVER";
+    try (AgentFixture agent = startNode(environment, directory, wrapper)) {
+      agent.sendWithoutWaiting(new AgentRequest.ApplyFault(1, createFault("restart"), LONG_LEASE));
+      waitUntil("n1 is stopping", () -> agent.getProcess("n1").state() == State.DOWN);
+
+      agent.applyFault(2, createFault("disk-stall"));
+
+      assertThat(agent.resolveRunFile("nodes/n1/stopped")).exists();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "FLEET")
+  void volumeWithAnOpenFileIsStuckUntilThatIsClosed(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (AgentFixture agent = startNode(environment, directory, "exec SERVER")) {
+      try (var _ = Files.newInputStream(agent.resolveRunFile("nodes/n1/initializations"))) {
+        assertThat(agent.call(new AgentRequest.EndRun(false, false)))
+            .singleElement()
+            .matches(status -> status.state() == FaultStatus.State.STUCK)
+            .matches(status -> status.detail().contains("still attached to [/dev/loop"))
+            .extracting(FaultStatus::undoCommand)
+            .isEqualTo("isoproof heal " + agent.getAgentDirectory());
+        agent.killAgent();
+      }
+
+      assertThat(AgentCleanup.cleanUp(agent.getAgentDirectory(), Map.of())).isEmpty();
+      assertThat(LoopDevices.listDevices(directory)).isEmpty();
     }
   }
 

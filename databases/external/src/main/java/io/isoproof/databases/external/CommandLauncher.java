@@ -11,12 +11,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Runs nodes with the shell commands of the local configuration. */
 record CommandLauncher(Cluster cluster) implements NodeLauncher {
   private static final List<String> STOP_SIGNALS =
       List.of("TERM", "INT", "QUIT", "HUP", "USR1", "USR2", "KILL");
+  private static final String NODE_VARIABLE = "$ISOPROOF_NODE";
+  private static final Pattern EXPANSION_CHARACTER = Pattern.compile("[*?\\[$]");
   private static final List<String> SHELL = List.of("sh", "-c");
 
   /**
@@ -41,6 +44,12 @@ record CommandLauncher(Cluster cluster) implements NodeLauncher {
         throw new IllegalArgumentException(
             "option '%s' is empty. Set a command, or remove the option".formatted(name));
       }
+    }
+    String volatileFiles = options.getOrDefault(ExternalPlugin.VOLATILE_FILES, "");
+    if (EXPANSION_CHARACTER.matcher(volatileFiles.replace(NODE_VARIABLE, "")).find()) {
+      throw new IllegalArgumentException(
+          "option 'volatile-files' expands only %s, and no glob or other variable, but is '%s'"
+              .formatted(NODE_VARIABLE, volatileFiles));
     }
     CommandLauncher launcher = new CommandLauncher(cluster);
     // Each of these throws for an invalid option.
@@ -119,7 +128,7 @@ record CommandLauncher(Cluster cluster) implements NodeLauncher {
 
   private List<Path> parseFiles(String optionName, Node node) {
     return Stream.of(
-            cluster.getOption(optionName).replace("$ISOPROOF_NODE", node.name()).split(",", -1))
+            cluster.getOption(optionName).replace(NODE_VARIABLE, node.name()).split(",", -1))
         .filter(file -> !file.isBlank())
         .map(file -> Path.of(file.strip()))
         .toList();

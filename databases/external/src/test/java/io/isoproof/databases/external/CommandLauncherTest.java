@@ -2,6 +2,7 @@ package io.isoproof.databases.external;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
@@ -59,6 +60,24 @@ class CommandLauncherTest {
     assertThat(launcher.getUserName()).contains("www-data");
     assertThat(launcher.getServiceStopSignal()).isEqualTo("INT");
     assertThat(((NodeCommand.Foreground) prepareStart(options)).stopSignal()).isEqualTo("INT");
+  }
+
+  @Test
+  void volatileFilesAreThoseOfOneNode() {
+    NodeLauncher launcher =
+        createLauncher(
+            Map.of("start-command", "a", "volatile-files", "/run/$ISOPROOF_NODE.pid, lock"));
+
+    assertThat(launcher.getVolatileFiles(NODE, Path.of("n1")))
+        .containsExactly(Path.of("/run/n1.pid"), Path.of("lock"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/run/*.pid", "/run/${ISOPROOF_NODE}", "/run/$ISOPROOF_RUN_ID"})
+  void volatileFileThatWouldNotBeExpandedIsRefused(String file) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createLauncher(Map.of("start-command", "a", "volatile-files", file)))
+        .withMessageContaining("'volatile-files' expands only $ISOPROOF_NODE");
   }
 
   @Test
