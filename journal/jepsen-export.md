@@ -64,3 +64,35 @@ the filter with `ExportFilter.ALL` for each operation.
 
 Clojure's `clojure.edn` and `clojure.data.json`, the readers that elle-cli uses, read the exports of a real run. The export
 of a valid run, whole or cut by time, stayed valid under `strong-snapshot-isolation`. Elle itself was not run.
+
+## Filtered exports
+
+An export of two keys decoded every block twice, and once more on one thread if the run had digests. Now one pass reads only the wall
+times, and another only the keys. They select the blocks to decode and the digests to expand. Both verify every checksum, so the gaps
+and the output are as before. An index in the segments was rejected on paper: stored histories have none.
+
+100 million generated transactions without digests, on five cores:
+
+| | Two keys | One second, with 149,000 transactions |
+|---|---|---|
+| Before, without the start-up cache (one run) | 13.5 s; 50 CPU s | 17.7 s; 64 CPU s |
+| With the two passes, likewise | 4.9 s; 20 CPU s | 5.6 s; 23 CPU s |
+| Comparing keys as numbers, with the cache | 3.7, 4.1, 3.8 s; 16 CPU s | 4.9, 5.2, 4.7 s; 21 CPU s |
+
+The profile is flat: the compiler has a quarter, the wall times about 15% and the index of all clock samples about 12%, which the order
+of any export needs. A night was not measured, and will miss the target of 2 s on so few cores.
+
+## Import and check of EDN
+
+A million transactions in 339 MB, on five cores. CPU seconds, and wall seconds in parentheses:
+
+| | `import` | `check` |
+|---|---|---|
+| Before | 21.7, 23.5 (4.8, 5.2) | 14.3, 14.0 (3.3, 3.2) |
+| Only C1 up to 100 MB for each core, instead of 50 MB | 17.6 (4.1) | 9.5, 9.7 (2.5, 2.5) |
+| Also 256 transactions in a batch, instead of one | 16.8, 16.0, 14.5 (4.0, 3.8, 3.4) | |
+| Only C1, with `C1MaxInlineSize` 100; 250 | 18.6; 28.9 | 12.4; 23.0 |
+
+The target of half is missed. On 7 cores or more, that file was already compiled with C1 only, so only the batches gain there.
+**Wrong guess:** that the batches were half of an import. `Long.compress` and `Long.expand`, which only C2 turns into instructions, take
+21%, and larger batches pack more columns with them. The check's largest method has 9%.

@@ -16,7 +16,7 @@ public final class JepsenImporter {
   /** Gives segments of about 50,000 typical transactions. Smaller ones compress worse. */
   private static final int BLOCKS_PER_TASK = 4;
 
-  /** A batch for each transaction would take half of an import's time. */
+  /** Spreads the fixed cost of a batch (journal/jepsen-export.md). */
   private static final int MAX_BATCH_SIZE = 256;
 
   /** Far below the limit of a batch. A larger transaction has a batch of its own. */

@@ -9,6 +9,7 @@ import io.isoproof.history.run.RunHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,7 +20,7 @@ class JepsenImporterTest {
   @ValueSource(ints = {16, 500, JepsenFixtures.LARGE_CHUNK_BYTES})
   void keepsEveryTransactionInOrder(int chunkBytes, @TempDir Path directory) throws IOException {
     String text =
-        IntStream.range(0, 100)
+        IntStream.range(0, 600)
             .mapToObj(
                 """
                 {:type :invoke, :process 1, :value [[:append :x %1$d] [:r 7 nil]]}
@@ -32,11 +33,25 @@ class JepsenImporterTest {
       JepsenImporter.importHistory(history, directory, 3);
       try (RunHistory imported = RunHistory.open(directory)) {
         assertThat(listTransactions(imported))
-            .hasSize(100)
+            .hasSize(600)
             .usingRecursiveFieldByFieldElementComparatorIgnoringFields("id")
             .isEqualTo(listTransactions(history));
         assertThat(imported.getGaps()).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void importsTransactionsThatTogetherExceedABatch(@TempDir Path directory) throws IOException {
+    String text =
+        "{:type :ok, :process 1, :value [[:r 7 [%s]]]}\n".formatted("1 ".repeat(25_000)).repeat(200);
+    try (JepsenHistory history =
+        JepsenFixtures.readBytes(text.getBytes(UTF_8), JepsenHistory.CHUNK_BYTES, null, null)) {
+      JepsenImporter.importHistory(history, directory, 1);
+    }
+    try (RunHistory imported = RunHistory.open(directory)) {
+      assertThat(imported.getTransactionCount()).isEqualTo(200);
+      assertThat(imported.getGaps()).isEmpty();
     }
   }
 }
