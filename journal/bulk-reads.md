@@ -33,18 +33,24 @@ processes and five recorders share the nodes' dedicated 32-core machine. Three a
 | | `ba5496b6` | 8.9; 8.1; 8.6 | 90; 91; 20 | 28; 14 | 1.3 s |
 | MariaDB 10.11, Galera | `c7f79a14` | 26.2; 23.4; 23.1 | 256; 228; 36 | | |
 | | `ba5496b6` | 10.7; 14.1; 10.4 | 100; 104; 21 | 56; 11 | 2.1 s |
+| MongoDB 8.0 | `c7f79a14` | 38.0; 35.5; 34.6 | 636; 298; 49 | | |
+| | `995a8b8d` | 28.3; 30.2; 29.7 | 662; 156; 45 | 46; 22 | 2.1 s |
 
 The least time is the plain scan's CPU time divided by 32. That scan itself has one connection for each node, and took 9.9 s on
-PostgreSQL and 29.4 s on MariaDB, once each. Range queries account for the nodes' gain. The workers' gain comes from both changes, which
-were not timed apart.
+PostgreSQL, 29.4 s on MariaDB and 19.9 s on MongoDB, once each. Range queries account for the nodes' gain, and gain MongoDB's nothing,
+which was a wrong guess. The workers' gain comes from both changes, which were not timed apart. `995a8b8d` also has later changes to the workers.
+
+The targets of 15, 15 and 45 s are met, at 7, 5 and 14 times the least time. The preload writes each row once, so it has none of a run's
+dead versions.
 
 ## What stands in the way
 
 Profiles are of 2.35 million keys on five cores, where warm-up weighs six times as much as in a night.
 
 - **The keyed path.** PostgreSQL needs 2.1 µs a row against 0.7 for the plain scan, because the rows of one range are spread over the
-  pages that ten lanes share. MariaDB needs 2.4 against 1.3. MongoDB's server profile is led by the B-tree search for each document that
-  the index on `_id` names. Only a clustered collection would avoid that, and it would be another storage layout under test.
+  pages that ten lanes share. MariaDB needs 2.4 against 1.3. MongoDB needs 15.7 against 1.1. Its server profile is led by the B-tree search for each document that
+  the index on `_id` names. A clustered collection would avoid that search, but is another storage layout under test. How many pages its 256 MB cache reads
+  twice was not measured.
 - **Cold code.** The compilers took 30 to 32% of all samples, and the workers' own threads 12 to 13%. Of those, a fifth was the interpreter,
   and a tenth the parser. The benchmark's JVMs have run no workload before the sweep.
 - **Wrong guess:** that the workers' 64 MiB young generation would make the held lists expensive.

@@ -26,6 +26,13 @@ the machine's memory. The two archives have 138 MB unpacked.
 | Without archives | 12.4; 11.7; 10.9 | 6.5; 6.2; 6.0 | 73 |
 | With archives | 8.1; 9.1; 7.7 | 5.9; 6.3; 5.7 | 57 |
 
+`--duration 2s` on a dedicated 32-core machine, alternately. Other changes lie between these commits too.
+
+| | To the workload, s | From its end to the exit, s |
+|---|---|---|
+| `c7f79a14` | 8.1; 9.0; 8.9 | 5.4; 5.5; 5.5 |
+| `995a8b8d`, with archives | 6.2; 6.3; 6.1 | 5.6; 5.8; 5.5 |
+
 ## What failed
 
 A packaged run could start no node. Once an installation has moved, the classes of its archive have no code source, from which the agent
@@ -33,7 +40,7 @@ took the monitor's class path. It now uses the class's resource URL.
 
 ## What stands in the way
 
-Both targets are missed. With archives, the stages take 1.4 s (the command, whose picocli classes are too old for an archive), 0.9 s
+Both targets are missed. On five cores with archives, the stages take 1.4 s (the command, whose picocli classes are too old for an archive), 0.9 s
 (supervisor, coordinator and agent), 2.5 s (recorders) and 3.2 s (nodes and their election). Starting the nodes beside the recorders would
-remove up to 2.5 s. The end has 0.6 s of healing, 2 s of settling, 0.7 s of reads, 0.5 s to stop the nodes, 1.3 s to seal and check, and
+remove up to 2.5 s there, and 1.8 s on 32 cores; it was not tried. The end has 0.6 s of healing, 2 s of settling, 0.7 s of reads, 0.5 s to stop the nodes, 1.3 s to seal and check, and
 0.7 s to exit.

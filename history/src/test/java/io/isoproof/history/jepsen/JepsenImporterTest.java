@@ -44,7 +44,9 @@ class JepsenImporterTest {
   @Test
   void importsTransactionsThatTogetherExceedABatch(@TempDir Path directory) throws IOException {
     String text =
-        "{:type :ok, :process 1, :value [[:r 7 [%s]]]}\n".formatted("1 ".repeat(25_000)).repeat(200);
+        "{:type :ok, :process 1, :value [[:r 7 [%s]]]}\n"
+            .formatted("1 ".repeat(25_000))
+            .repeat(200);
     try (JepsenHistory history =
         JepsenFixtures.readBytes(text.getBytes(UTF_8), JepsenHistory.CHUNK_BYTES, null, null)) {
       JepsenImporter.importHistory(history, directory, 1);
