@@ -44,7 +44,7 @@ class JepsenImporterTest {
   @Test
   void importsTransactionsThatTogetherExceedABatch(@TempDir Path directory) throws IOException {
     String text =
-        "{:type :ok, :process 1, :value [[:r 7 [%s]]]}\n"
+        "{:type :invoke, :value [[:r 7 nil]]} {:type :ok, :value [[:r 7 [%s]]]}\n"
             .formatted("1 ".repeat(25_000))
             .repeat(200);
     try (JepsenHistory history =
