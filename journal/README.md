@@ -29,6 +29,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Digests in the final sweep](sweep-digests.md)
 - [The speed of the final sweep](sweep-speed.md)
 - [A reader beside each node](node-readers.md)
+- [The sweep on real databases](bulk-reads.md)
 - [A key that cannot be read ends no other read](unreadable-keys.md)
 - [The coordinator's and the workers' part of the time to the verdict](time-to-verdict.md)
 - [Where the time goes](where-the-time-goes.md)
@@ -71,6 +72,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 ## Runs, fleets and outcomes
 
 - [The coordinator's structure](coordinator.md)
+- [Start-up time of `run`](run-start-up.md)
 - [One timeline for each node](node-timeline.md)
 - [Measuring a run's coverage](run-coverage.md)
 - [Lost machines, and work that moves](lost-machines.md)

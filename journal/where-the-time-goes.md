@@ -37,6 +37,24 @@ The sweep's shares are for the 54 s until eight of the nine nodes were done. Its
 - **A node's CPU time is the next limit:** 2 µs a key, or 9.4 s on four cores.
 - **Wrong guess:** that the workers' bandwidth limited the sweep. They received 24 MB/s each.
 
+## The night at 5dc0f443: 37.8 s
+
+This build has [a reader beside each node](node-readers.md), [pages of keys](sweep-speed.md), and the shapes `index` and `long`. Its VMs were older and busier: 361.7 million transactions at 140,000 a second, 19.9 million keys and 87 faults. Whether the new shapes also lower the rate was not separated from that.
+
+| Phase | Took, s | Machines done: half; 90%; last, s | Computing | Kernel | Disk | Stolen | Idle | Waiting for |
+|---|---|---|---|---|---|---|---|---|
+| Heal and settle | 6.4 | One checker answers | Checkers 65% | 18% | 6% | 4% | 7% | The checker's digests |
+| **Sweep** | **25.8** | Nodes: **8.3; 21; 26** | Nodes 29%, workers 4% | 9%, 2% | 0%, 0% | 11%, 1% | 52%, 93% | Three slow machines |
+| Rereads, stop and seal | 1.7 | | Checkers 79% | 6% | 0% | 1% | 14% | The checker's core |
+| Final check | 3.8 | The first checker counts | Checkers 86% | 11% | 1% | 1% | 0% | The checker's core |
+
+| Node | Done after, s | Median; 99th percentile of a read, ms | Stolen in the first 7 s | CPU s, with its reader |
+|---|---|---|---|---|
+| Six | 7.0 to 9.4 | 1.8 to 2.4; 15 to 18 | Under 1% | 23 to 32 |
+| n7, n1, n9 | 19, 21, 26 | 4.7 to 7.6; 45 to 50 | 18 to 36% | 37 to 51 |
+
+The waiting is gone: the six fast nodes were 76 to 85% busy until they finished. Two thirds of the sweep is now the tail of three machines whose hosts were overcommitted.
+
 ## The question for 100 small machines
 
 A million transactions a second on 500 one-core machines needs five cells of 300 nodes, 20,000 workers and 200,000 a second each. No run had packed a machine that densely. Which role saturates first in one such cell?

@@ -146,8 +146,12 @@ final class DatabaseParser {
     boolean supportsPauses = true;
     for (int cluster = 0; cluster < database.countClusters(); cluster++) {
       Map<String, String> values = database.resolveOptions(cluster);
-      patterns.retainAll(plugin.getReadPatterns(values));
-      supportsPauses &= plugin.supportsPauses(values);
+      try {
+        patterns.retainAll(plugin.getReadPatterns(values));
+        supportsPauses &= plugin.supportsPauses(values);
+      } catch (IllegalArgumentException e) {
+        throw section.createError("options", String.valueOf(e.getMessage()));
+      }
     }
     return new PluginFeatures(patterns, supportsPauses);
   }
