@@ -2,6 +2,7 @@ package io.isoproof.coordinator.supervisor;
 
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.schedule.TargetSelector;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -37,16 +38,27 @@ final class SkippedKinds {
 
   /**
    * Returns the fault to start in place of the random fault {@code scheduled}. If that would repeat
-   * a kind, it is a skipped fault of the same cluster whose kind has never started. One that halts
-   * nodes replaces no overlapping fault, because together they could halt a majority.
+   * a kind, it is a skipped fault of the same cluster whose kind has never started.
    */
   FaultSpecification selectFault(FaultSpecification scheduled) {
     return skippedFaults.stream()
         .filter(
             skipped ->
                 skipped.cluster() == scheduled.cluster() && startedKinds.contains(scheduled.kind()))
-        .filter(skipped -> !(faultsOverlap && skipped.effect().haltsTargets()))
+        .filter(skipped -> !faultsOverlap || keepsMajorityRunning(skipped, scheduled))
         .findFirst()
         .orElse(scheduled);
+  }
+
+  /**
+   * Of overlapping faults that halt nodes, all but the first target a minority, which includes the
+   * nodes that are down. A replacement must keep that rule.
+   */
+  private static boolean keepsMajorityRunning(
+      FaultSpecification skipped, FaultSpecification scheduled) {
+    return !skipped.effect().haltsTargets()
+        || (scheduled.effect().haltsTargets()
+            && (scheduled.selector() != TargetSelector.MINORITY
+                || skipped.selector() == TargetSelector.MINORITY));
   }
 }
