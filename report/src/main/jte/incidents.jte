@@ -7,7 +7,7 @@
 @if(!rows.isEmpty())
   <section id="incidents">
     <h2>Incidents: ${rows.size()}</h2>
-    <p class="note">The most direct and largest come first. Times are those of the writes, from the start of the workload. ${IncidentRow.CAVEAT}</p>
+    <p class="note">The most direct and largest come first. Times are those of the first type's writes, from the start of the workload. ${IncidentRow.CAVEAT}</p>
     <div class="scroll tall">
       <table>
         <thead><tr><th>Incident</th><th>Anomalies, by the node of the write</th><th>Written</th><th>Proofs</th></tr></thead>

@@ -81,7 +81,9 @@ public interface Database extends AutoCloseable {
   /**
    * Returns facts for the report by their names, such as the server's {@code version}. Called once,
    * after {@link #setUp}. The run stores them without its secrets, and continues after an
-   * exception.
+   * exception. Empty facts are omitted. A fact with the name of a {@linkplain
+   * DatabasePlugin#getLauncherOptionNames launcher option} must be that option's value. If the
+   * nodes' agents have another, the report names them instead.
    */
   default Map<String, String> describeServer() throws Exception {
     return Map.of();

@@ -55,13 +55,13 @@ final class ExportCommand implements Runnable {
       names = "--from",
       paramLabel = "DURATION",
       description =
-          "Keep transactions that start at least this long after the first, and the appends that they read.")
+          "Keep transactions that start at least this long into the workload, and the appends that they read.")
   private @Nullable String from;
 
   @Option(
       names = "--until",
       paramLabel = "DURATION",
-      description = "Keep transactions that start less than this long after the first.")
+      description = "Keep transactions that start less than this long into the workload.")
   private @Nullable String until;
 
   @Override
@@ -75,7 +75,7 @@ final class ExportCommand implements Runnable {
               history,
               filter,
               ExportRecords.selectRecords(history, filter),
-              ExportRecords.listFaults(history),
+              ExportRecords.describeRun(history),
               format,
               new FileOutputStream(FileDescriptor.out));
       System.err.printf(

@@ -36,7 +36,8 @@ final class ReplayCommand {
         continue;
       }
       if (option.arity().max() == 0) {
-        words.add(name);
+        // A switch also accepts a value, as in --fail-fast=false.
+        words.add(Boolean.FALSE.equals(option.getValue()) ? name + "=false" : name);
         continue;
       }
       for (String value : option.originalStringValues()) {

@@ -94,7 +94,13 @@ public record IncidentRow(
               + Formats.joinNames(
                   incident.anomalies().stream()
                       .skip(1)
-                      .map(other -> other.type() + " (" + Formats.formatCount(other.count()) + ")")
+                      .map(
+                          other ->
+                              "%s (%s%s)"
+                                  .formatted(
+                                      other.type(),
+                                      other.exact() ? "" : "at least ",
+                                      Formats.formatCount(other.count())))
                       .toList()));
     }
     incident.proofs().stream().limit(1).forEach(path -> lines.add("Proof: " + path));

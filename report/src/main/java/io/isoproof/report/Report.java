@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What the output formats state about one history, or about all the cells of a run. */
 public interface Report {
@@ -110,16 +111,28 @@ public interface Report {
   /** Returns the incidents with their numbers, which are the same in every format. */
   default List<IncidentRow> listIncidentRows() {
     boolean namesClusters = !listClusters().isEmpty();
-    Long originMillis =
-        findDetails().map(details -> details.run().workloadStartTimeMillis()).orElse(null);
     List<IncidentRow> rows = new ArrayList<>();
     listIncidents()
         .forEach(
             incident ->
                 rows.add(
                     new IncidentRow(
-                        rows.size() + 1, incident.value(), namesClusters, originMillis)));
+                        rows.size() + 1,
+                        incident.value(),
+                        namesClusters,
+                        findOriginMillis(incident.cell()))));
     return rows;
+  }
+
+  /** Each cell starts its workload by itself, and its schedule and plots count from then. */
+  private @Nullable Long findOriginMillis(@Nullable String cellName) {
+    return listCells().stream()
+        .filter(cell -> cell.cell().name().equals(cellName))
+        .findFirst()
+        .map(CellResult::findDetails)
+        .orElseGet(this::findDetails)
+        .map(details -> details.run().workloadStartTimeMillis())
+        .orElse(null);
   }
 
   /** Returns {@link #listAvailableProofs} in the order of their incidents, and then by length. */

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param database the plugin's name
  * @param databaseOptions the plugin's options of scope TEST, with their defaults
  * @param startTimeMillis null if no cell has a result, as is {@code workloadStartTimeMillis}
- * @param workloadStartTimeMillis the origin of every time in the reports
+ * @param workloadStartTimeMillis the origin of every time in the reports. With cells it is the
+ *     earliest, and times count from that of their own cell
  */
 public record RunIdentity(
     String id,

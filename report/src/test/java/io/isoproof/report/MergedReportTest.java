@@ -301,6 +301,30 @@ class MergedReportTest {
     assertThat(Jsoup.parse(directory.resolve(link[0])).getElementById(link[1])).isNotNull();
   }
 
+  @Test
+  void incidentHasTheTimeOfDayOfItsOwnCell() throws IOException {
+    MergedReport report = mergeCells(CellState.VALID, CellState.INVALID);
+    Path earlierResults = directory.resolve("cells/cell1/results.json");
+    Files.writeString(
+        earlierResults,
+        Files.readString(earlierResults)
+            .replace(
+                Long.toString(RunFixture.START_MILLIS),
+                Long.toString(RunFixture.START_MILLIS - 40_000)));
+
+    RunFiles run = new RunFiles(directory);
+    MergedReport staggered =
+        new MergedReport(
+            report.historyPath(),
+            manifest,
+            manifest.listCells().stream().map(cell -> CellResult.readResult(cell, run)).toList());
+
+    assertThat(staggered.findDetails().orElseThrow().run().workloadStartTimeMillis())
+        .isEqualTo(RunFixture.START_MILLIS - 40_000);
+    assertThat(TextReport.formatReport(staggered, directory))
+        .contains("between 10.0 s and 11.0 s (from 08:00:10 UTC)");
+  }
+
   private MergedReport mergeCells(CellState... states) throws IOException {
     List<Cell> cells =
         IntStream.rangeClosed(1, states.length)

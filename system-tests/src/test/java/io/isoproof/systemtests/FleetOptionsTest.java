@@ -63,6 +63,26 @@ class FleetOptionsTest {
 
   @Test
   @ExtendedTest
+  void resultsNameTheAgentWhoseServerArgumentsTheNodesHave() throws Exception {
+    InstalledDatabases.assumeInstalled("mongodb-8.0");
+    try (var fleet = new LoopbackFleet(directory)) {
+      fleet.startAgent(1, ALL_ROLES, Map.of("mongodb", Map.of("server-arguments", "--slowms=500")));
+
+      try (TestRun run =
+          fleet.startRun(
+              "run", "{plugin: mongodb, nodes: 1, options: {server-arguments: --slowms=100}}")) {
+        run.awaitCommits();
+        run.stopAfterTransactions(2_000);
+        run.awaitExit(0);
+
+        assertThat(run.readResults().at("/clusters/0/server/server-arguments").asText())
+            .isEqualTo("set in the database-options of agent1");
+      }
+    }
+  }
+
+  @Test
+  @ExtendedTest
   void laterAgentOrStandbyWithOtherOptionsDoesNotConnect() throws Exception {
     try (var server = new StandaloneDatabase("postgresql", directory.resolve("server"));
         var fleet = new LoopbackFleet(directory)) {

@@ -24,7 +24,7 @@ public record EmbeddedSecret(String name, String value) {
   private static final String NAME_SUFFIX =
       "(?:password[0-9]?|passwd|passphrase|(?-i:_PASS)|[_-]pwd|(?<=[;&?])pwd|secret"
           + "|(?:secret|api|access|account)[_-]?key|(?<!(?:cluster|initial)[_-])token"
-          + "|sst[_-]auth|requirepass|masterauth|"
+          + "|sst[_-]auth|filekey|requirepass|masterauth|"
           + PWD_NAME
           + ")";
 

@@ -28,6 +28,7 @@ class EmbeddedSecretTest {
         "authMechanismProperties=AWS_SESSION_TOKEN:0nly-me",
         "--tlsCertificateKeyFilePassword 0nly-me --quiet",
         "--wsrep-sst-auth=0nly-me",
+        "--file-key-management-filekey=0nly-me",
         "MYSQL_PWD='0nly-me' exec client",
         "{\"user\": \"tester\", \"password\": \"0nly-me\"}",
         "exec client postgresql://tester:0nly-me@db:5432/scratch"

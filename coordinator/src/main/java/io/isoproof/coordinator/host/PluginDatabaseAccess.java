@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.host;
 
+import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
@@ -19,9 +21,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The coordinator's calls into the database plugin, each on a thread of its own. Thread-safe. */
 final class PluginDatabaseAccess implements DatabaseAccess {
@@ -143,13 +148,38 @@ final class PluginDatabaseAccess implements DatabaseAccess {
   }
 
   @Override
-  public CompletableFuture<Map<String, String>> describeServer(int clusterIndex) {
+  public CompletableFuture<Map<String, String>> describeServer(
+      int clusterIndex, List<AgentDescription> nodeAgents) {
     return SystemScheduler.startBlockingCall(
         () -> {
           Map<String, String> facts = new TreeMap<>(databases.get(clusterIndex).describeServer());
+          for (String name : plugin.getLauncherOptionNames()) {
+            facts.computeIfPresent(
+                name, (_, value) -> describeLauncherOption(name, value, nodeAgents));
+          }
+          facts.values().removeIf(String::isEmpty);
           facts.replaceAll((_, value) -> Texts.truncateText(redactSecrets(value), MAX_FACT_LENGTH));
           return facts;
         });
+  }
+
+  /** An agent uses its own value, of which the coordinator has only a digest. */
+  private String describeLauncherOption(
+      String name, String value, List<AgentDescription> nodeAgents) {
+    Function<AgentDescription, @Nullable String> digestFinder =
+        agent -> agent.optionDigests().getOrDefault(plugin.getName(), Map.of()).get(name);
+    String digest = OptionDigests.computeFleetDigests(Map.of(name, value)).get(name);
+    if (nodeAgents.stream().allMatch(agent -> Objects.equals(digest, digestFinder.apply(agent)))) {
+      return value;
+    }
+    List<String> agentNames =
+        nodeAgents.stream()
+            .filter(agent -> digestFinder.apply(agent) != null)
+            .map(AgentDescription::name)
+            .toList();
+    return agentNames.isEmpty()
+        ? ""
+        : "set in the database-options of " + String.join(", ", agentNames);
   }
 
   @Override

@@ -1,11 +1,14 @@
 package io.isoproof.coordinator.run;
 
+import io.isoproof.agent.protocol.AgentDescription;
+import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.run.log.ClusterStartEnded;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.log.ServerDescribed;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -57,7 +60,7 @@ public final class ClusterStates {
     context
         .loop()
         .handleCompletion(
-            context.database().describeServer(clusterIndex),
+            context.database().describeServer(clusterIndex, listNodeAgents(clusterIndex)),
             facts ->
                 context
                     .log()
@@ -67,6 +70,19 @@ public final class ClusterStates {
                 context.printMessage(
                     "the report will lack the database's version: "
                         + context.database().redactSecrets(EventLoop.describeError(error))));
+  }
+
+  /** Returns none for a local run, whose agent has the coordinator's options. */
+  private List<AgentDescription> listNodeAgents(int clusterIndex) {
+    if (!context.host().getManifest().usesFleet()) {
+      return List.of();
+    }
+    return context.listNodeLocations(clusterIndex).stream()
+        .map(node -> node.agent())
+        .distinct()
+        .flatMap(name -> context.fleet().findAgent(name).stream())
+        .map(AgentSession::getDescription)
+        .toList();
   }
 
   public void logFailure(int clusterIndex, String failure) {

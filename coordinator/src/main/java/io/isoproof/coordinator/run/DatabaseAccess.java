@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.run;
 
+import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import java.time.Duration;
@@ -30,8 +31,12 @@ public interface DatabaseAccess {
 
   CompletableFuture<Boolean> setUpCluster(int clusterIndex);
 
-  /** Returns the plugin's facts about the cluster's servers, without secrets. */
-  CompletableFuture<Map<String, String>> describeServer(int clusterIndex);
+  /**
+   * Returns the plugin's facts about the cluster, which has nodes on a fleet's {@code nodeAgents},
+   * without secrets.
+   */
+  CompletableFuture<Map<String, String>> describeServer(
+      int clusterIndex, List<AgentDescription> nodeAgents);
 
   CompletableFuture<Boolean> tearDownDatabase();
 

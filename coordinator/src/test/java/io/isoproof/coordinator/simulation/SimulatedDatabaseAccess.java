@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.simulation;
 
+import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import io.isoproof.coordinator.run.DatabaseAccess;
@@ -78,7 +79,8 @@ record SimulatedDatabaseAccess(
   }
 
   @Override
-  public CompletableFuture<Map<String, String>> describeServer(int clusterIndex) {
+  public CompletableFuture<Map<String, String>> describeServer(
+      int clusterIndex, List<AgentDescription> nodeAgents) {
     return new CompletableFuture<>(); // No step of a run may wait for it.
   }
 

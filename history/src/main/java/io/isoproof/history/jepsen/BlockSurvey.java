@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the blocks that a filtered export must decode, from their wall times and keys alone.
@@ -23,18 +24,20 @@ final class BlockSurvey {
   /** {@code wallMicros} leaves out unknown times. */
   private record BlockSummary(LongSummaryStatistics wallMicros, long maxProcess) {}
 
-  BlockSurvey(HistorySource history, int threadCount) {
+  BlockSurvey(HistorySource history, @Nullable Long workloadStartMicros, int threadCount) {
     this.history = history;
     this.threadCount = threadCount;
     summaries =
         new ParallelBlockReader(history::readWallTimes, threadCount)
             .mapBlocks(streamAllBlocks(), (_, block) -> summarizeBlock(block))
             .toList();
-    originMicros =
+    long firstMicros =
         summaries.stream().mapToLong(block -> block.wallMicros().getMin()).min().orElse(0);
+    originMicros =
+        workloadStartMicros == null ? firstMicros : Math.min(firstMicros, workloadStartMicros);
   }
 
-  /** Returns the earliest wall time in the history. */
+  /** Returns the workload's start, or the earliest wall time in the history if that precedes it. */
   long getOriginMicros() {
     return originMicros;
   }

@@ -5,7 +5,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the part of a history to export. Times count from the start of the first transaction.
+ * Selects the part of a history to export. Times count from {@link
+ * ExportedRun#workloadStartMicros}, or else from the start of the first transaction.
  *
  * @param keyNames the keys whose micro-operations to keep, as reports show them; empty for all
  * @param from the earliest start of a selected transaction, or null for no bound

@@ -61,26 +61,24 @@ public final class JepsenExporter {
       JepsenFormat format,
       OutputStream output)
       throws IOException {
-    return exportHistory(history, filter, controlRecords, List.of(), format, output);
+    return exportHistory(history, filter, controlRecords, ExportedRun.NONE, format, output);
   }
 
-  /**
-   * As the other overloads, with {@code faults} as nemesis operations, which a {@link
-   * JepsenHistory} skips.
-   */
+  /** As the other overloads, with the faults and the time origin of {@code run}. */
   public static long exportHistory(
       HistorySource history,
       ExportFilter filter,
       List<String> controlRecords,
-      List<ExportedFault> faults,
+      ExportedRun run,
       JepsenFormat format,
       OutputStream output)
       throws IOException {
-    BlockSurvey survey = new BlockSurvey(history, chooseThreadCount(Integer.MAX_VALUE));
+    BlockSurvey survey =
+        new BlockSurvey(history, run.workloadStartMicros(), chooseThreadCount(Integer.MAX_VALUE));
     try (DigestExpander digests = new DigestExpander(history, filter, survey)) {
       JepsenExporter exporter = new JepsenExporter(history, digests, filter, survey);
       NemesisOperations nemesis =
-          new NemesisOperations(history, format, faults, filter, survey.getOriginMicros());
+          new NemesisOperations(history, format, run.faults(), filter, survey.getOriginMicros());
       return exporter.writeHistory(controlRecords, nemesis, format, output);
     }
   }

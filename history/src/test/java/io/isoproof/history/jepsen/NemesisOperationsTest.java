@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class NemesisOperationsTest {
@@ -49,6 +50,20 @@ class NemesisOperationsTest {
         .doesNotContain(":fault 2");
   }
 
+  /** The transactions start at 1 s and 3 s of the wall clock, and fault 1 at 2 s. */
+  @ParameterizedTest
+  @CsvSource({"200000, 2800000000, 1800000000", "1500000, 2000000000, 1000000000"})
+  void timesCountFromTheWorkloadsStartUnlessATransactionIsEarlier(
+      long workloadStartMicros, long expectedReadNanos, long expectedFaultNanos)
+      throws IOException {
+    ExportFilter filter = new ExportFilter(Set.of(), Duration.ofNanos(expectedReadNanos), null);
+
+    assertThat(exportHistory(filter, JepsenFormat.EDN, workloadStartMicros))
+        .contains(":time " + expectedReadNanos + ", :value [[:r 1 nil]]");
+    assertThat(exportHistory(ExportFilter.ALL, JepsenFormat.EDN, workloadStartMicros))
+        .contains(":process :nemesis, :time " + expectedFaultNanos);
+  }
+
   @ParameterizedTest
   @EnumSource
   void exportWithFaultsIsReadWhole(JepsenFormat format) throws IOException {
@@ -59,9 +74,15 @@ class NemesisOperationsTest {
   }
 
   private static String exportHistory(ExportFilter filter, JepsenFormat format) throws IOException {
+    return exportHistory(filter, format, null);
+  }
+
+  private static String exportHistory(
+      ExportFilter filter, JepsenFormat format, Long workloadStartMicros) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JepsenHistory history = readHistory(HISTORY)) {
-      JepsenExporter.exportHistory(history, filter, List.of(), FAULTS, format, output);
+      JepsenExporter.exportHistory(
+          history, filter, List.of(), new ExportedRun(workloadStartMicros, FAULTS), format, output);
     }
     return output.toString(UTF_8);
   }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster null for a history that no run recorded
  * @param anomalies the most direct type first, and then the most frequent
- * @param startMillis no write started earlier. Null if their times are unknown, as is {@code
- *     endMillis}
+ * @param startMillis no write of the first type started earlier, or after {@code endMillis}. Both
+ *     are null if the times are unknown
  * @param fault null unless {@code kind} is FAULT. It is a correlation in time, which does not show
  *     a cause
  * @param proofs the paths of its examples, in the order of {@code anomalies}
@@ -49,7 +49,7 @@ public record Incident(
    *
    * @param id null for an unplanned stop
    * @param endMillis null if the fault is stuck
-   * @param writes when the incident's writes happened, relative to the fault
+   * @param writes when the writes of the incident's first type happened, relative to the fault
    */
   public record Fault(
       @Nullable Integer id,

@@ -1,5 +1,6 @@
 package io.isoproof.run.incident;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 import static java.util.stream.Collectors.toList;
@@ -39,17 +40,24 @@ record IntervalGroup(
   /** Returns the incident without its proofs. */
   Incident createIncident(@Nullable String cluster, WorkloadPeriod period) {
     long originMillis = period.startMillis();
-    return new Incident(
-        cluster,
-        intervals.stream()
-            .collect(groupingBy(CountedInterval::getType, TreeMap::new, toList()))
-            .values()
-            .stream()
+    Map<AnomalyType, List<CountedInterval>> intervalsByType =
+        intervals.stream().collect(groupingBy(CountedInterval::getType, TreeMap::new, toList()));
+    List<Anomalies> anomalies =
+        intervalsByType.values().stream()
             .map(IntervalGroup::sumAnomalies)
             .sorted(Anomalies.ORDER)
-            .toList(),
-        hasTime() ? Math.max(0, findStartSecond() * 1000 - originMillis) : null,
-        hasTime() ? findEndSecond() * 1000 - originMillis : null,
+            .toList();
+    // Cycles that follow from a loss have later writes, which would misdate the loss.
+    IntervalGroup firstType =
+        new IntervalGroup(
+            requireNonNull(intervalsByType.get(anomalies.getFirst().type())),
+            disruption,
+            continuous);
+    return new Incident(
+        cluster,
+        anomalies,
+        hasTime() ? Math.max(0, firstType.findStartSecond() * 1000 - originMillis) : null,
+        hasTime() ? firstType.findEndSecond() * 1000 - originMillis : null,
         classifyKind(period),
         disruption == null
             ? null
@@ -60,7 +68,7 @@ record IntervalGroup(
                 disruption.endMillis() == Disruption.NO_END
                     ? null
                     : disruption.endMillis() - originMillis,
-                classifyWrites(disruption)),
+                firstType.classifyWrites(disruption)),
         List.of());
   }
 

@@ -7,6 +7,7 @@ import io.isoproof.history.HistorySource;
 import io.isoproof.history.digest.ReleasedDigests;
 import io.isoproof.history.jepsen.ExportFilter;
 import io.isoproof.history.jepsen.ExportedFault;
+import io.isoproof.history.jepsen.ExportedRun;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.OrderScope;
@@ -38,9 +39,15 @@ public final class ExportRecords {
     return records;
   }
 
-  /** Returns the faults that took effect. */
-  public static List<ExportedFault> listFaults(HistorySource history) {
-    return RunLog.readFromHistory(history).getFaults().stream()
+  /** Returns the time origin of the reports, and the faults that took effect. */
+  public static ExportedRun describeRun(HistorySource history) {
+    RunLog log = RunLog.readFromHistory(history);
+    return new ExportedRun(
+        log.findWorkloadStartMillis().map(millis -> 1000 * millis).orElse(null), listFaults(log));
+  }
+
+  private static List<ExportedFault> listFaults(RunLog log) {
+    return log.getFaults().stream()
         .filter(FaultRecord::effective)
         .map(
             fault ->

@@ -67,6 +67,14 @@ class IntervalGrouperTest {
   }
 
   @Test
+  void laterCyclesDoNotChangeTheTimeOfALoss() {
+    addCounts(LOST_WRITE, "n1", 19, 20, 26);
+    addCounts(G1C, "n2", 31, 32, 1);
+
+    assertThat(describeIncidents()).containsExactly("19-20 BEFORE 1 [lost-write 26, G1c 1]");
+  }
+
+  @Test
   void faultOfTheWritesNodePrecedesAnActiveOne() {
     disruptions.add(createFault(3, "n3", 30, 35));
     addCounts(LOST_WRITE, "n3", 29, 30, 5);

@@ -124,10 +124,11 @@ public final class CommonOptions {
 
   /** Returns the result of {@link io.isoproof.api.Database#describeServer}. */
   public static Map<String, String> describeServer(Cluster cluster, String version) {
-    String arguments = cluster.options().getOrDefault(SERVER_ARGUMENTS, "").strip();
-    return arguments.isEmpty()
-        ? Map.of(VERSION, version)
-        : Map.of(VERSION, version, SERVER_ARGUMENTS, arguments);
+    return Map.of(
+        VERSION,
+        version,
+        SERVER_ARGUMENTS,
+        cluster.options().getOrDefault(SERVER_ARGUMENTS, "").strip());
   }
 
   /** Throws IllegalArgumentException if {@code logRedirection} is found in the arguments. */
