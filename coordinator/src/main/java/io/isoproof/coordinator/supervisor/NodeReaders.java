@@ -74,7 +74,14 @@ public final class NodeReaders {
     return startMillis != null
         && context.getClockMillis() - startMillis < START_TIMEOUT_MILLIS
         && reader.isAwaitingFirstStatus()
+        && !hasFailedToStart(reader)
         && reader.findAgentName().filter(context.fleet()::isAgentResponsive).isPresent();
+  }
+
+  /** Returns whether the agent has refused the start, or the process has exited since. */
+  private static boolean hasFailedToStart(WorkerSlot reader) {
+    return !reader.isAwaitingLog()
+        && reader.findReadyAgent().filter(agent -> agent.needsStart(reader.getName())).isPresent();
   }
 
   public Optional<WorkerSlot> findAvailableReader(String nodeName) {

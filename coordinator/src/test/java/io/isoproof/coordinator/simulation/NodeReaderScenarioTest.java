@@ -77,6 +77,14 @@ class NodeReaderScenarioTest extends SweepScenario {
   }
 
   @Test
+  void sweepDoesNotWaitForAReaderThatItsAgentRefuses() {
+    startLargeRun(DatabaseDefect.NONE);
+    fleet.getMachine("node-1").refusesWork = true;
+
+    assertThat(measureMillisToEnd(awaitOutcome(Kind.VALID))).isLessThan(6_000);
+  }
+
+  @Test
   void successorUsesTheReadersOfItsPredecessor() {
     startLargeRun(DatabaseDefect.NONE);
     run.sweepReadMillis = 3_000;
