@@ -21,3 +21,13 @@ connect costs time, and never decides an outcome. For the same reason it is neit
 Readers start after the heal, so that no fault meets one. A JVM needs about as long as the settle time. On overloaded cores one took more than the 6 s that the sweep waits, and the worker process read its node.
 
 A quarter of the simulator's seeds use readers. 4,000 fresh seeds had no violation.
+
+## On a fleet
+
+One night had readers (where-the-time-goes.md). Six nodes were read in 7.0 to 9.4 s, and were 80% busy. The other three lost 13 to 40% of their time to their hosts, and took 19 to 26 s, while the worker machines were 93% idle.
+Starting a reader cost 6 CPU seconds on each node.
+
+**Wrong guess:** that the network would be this fleet's limit. A worker machine received 426 MB/s, not the 140 MB/s of a one-core machine. There a reader about doubles the work of the slowest node, so the sweep may be faster
+without readers. That was not measured: `-Disoproof.minReadCountForReaders=N` in the coordinator's `ISOPROOF_JAVA_OPTIONS` sets the threshold.
+
+The remedy for both cases is to let the idle worker processes take ranges from the far end of a slow reader's list. A task has no partial result yet, so its ranges cannot be divided once it runs.

@@ -94,6 +94,16 @@ CPU times are from six cores of a shared machine, where two runs of one build di
 
 That is still four times the limit. The build before whole-range requests took 8.9 and 8.6 s on another such machine, so their gain is within the noise.
 
+Ten clusters of nine nodes ran for 35 s on that kind of machine, with 1,000 workers in ten processes, `appends-per-key: 4` and no faults. The plan was 700,000 keys and round trips of 2 ms. The machine reached half of
+those keys, and lacked the program that adds the delay, so these runs have none.
+
+| Commit | Keys in all, thousands | Ranges | Sweep, s | Keys in a request |
+|---|---|---|---|---|
+| `0c36e30` | 233; 371; 398 | 12,950 to 17,480 | 10.1; 12.1; 11.8 | About 20, from the ranges |
+| `705a93f2` | 275; 406; 353 | 200 to 310 | 2.4; 1.6; 1.5 | 1,060; 1,100; 1,318 |
+
+The fewer ranges are the key layout's gain, which was not timed alone.
+
 With 7 s of reads, the simulator's longest times to the verdict after the loss of a machine are 12.9 s for a checker's, 13.6 s for a recorder's, 20.5 s for a worker's, 27.8 s for a node's and **30.4 s** for the coordinator's, whose successor reads everything again. With 5 s, all are under 28 s.
 
 ### What failed
