@@ -39,11 +39,15 @@ final class RootSelector {
         automaton.usesRealtime() && automaton.allowsKind(EdgeKind.READ_WRITE);
     PackedColumn roots = page.getAdjacency().roots();
     int rootIndex = 0;
+    long[] minEnds = new long[pageTimelines.size()];
     for (int firstRow = 0; firstRow < graph.getPageSize(); firstRow += TimePage.GROUP_SIZE) {
       long firstRank = page.getBaseVertex() + firstRow;
       long rows = 0;
       for (int index = 0; index < invertedTimelines.size(); index++) {
         rows |= invertedTimelines.get(index).selectInvertedRows(firstRank);
+      }
+      for (int index = 0; usesRealtimeReaders && index < minEnds.length; index++) {
+        minEnds[index] = pageTimelines.get(index).getMinEndFromGroup(firstRank);
       }
       for (; rootIndex < roots.size(); rootIndex++) {
         long root = roots.get(rootIndex);
@@ -54,7 +58,7 @@ final class RootSelector {
         if (RootLevel.getLevel(root) >= minLevel
             || (usesRealtimeReaders
                 && (rows >>> row & 1) == 0
-                && mayHaveRealtimePath(pageTimelines, pageIndex, row))) {
+                && mayHaveRealtimePath(pageTimelines, minEnds, pageIndex, row))) {
           rows |= 1L << row;
         }
       }
@@ -74,7 +78,7 @@ final class RootSelector {
   }
 
   /** Returns false if no predecessor of {@code row} starts after the end of it or a later row. */
-  private boolean mayHaveRealtimePath(List<Timeline> pageTimelines, int pageIndex, int row) {
+  private boolean mayHaveRealtimePath(List<Timeline> pageTimelines, long[] minEnds, int pageIndex, int row) {
     GraphPage page = graph.getPage(pageIndex);
     Adjacency adjacency = page.getAdjacency();
     long vertex = page.getBaseVertex() + row;
@@ -84,18 +88,17 @@ final class RootSelector {
       // A result is kept until a page that it visited changes, so no other page may decide it.
       if ((source > vertex || graph.getIndeterminateRanks().contains(source))
           && (graph.getPageIndex(source) != pageIndex
-              || mayPrecede(pageTimelines, vertex, source))) {
+              || mayPrecede(pageTimelines, minEnds, source))) {
         return true;
       }
     }
     return false;
   }
 
-  /** Returns false if no transaction from {@code minRank} on ends before {@code target} starts. */
-  private static boolean mayPrecede(List<Timeline> pageTimelines, long minRank, long target) {
-    for (int index = 0; index < pageTimelines.size(); index++) {
-      Timeline timeline = pageTimelines.get(index);
-      if (timeline.getMinEndFromGroup(minRank) < timeline.getStart(target)) {
+  /** Returns whether {@code target} starts after the end in {@code minEnds} on some timeline. */
+  private static boolean mayPrecede(List<Timeline> pageTimelines, long[] minEnds, long target) {
+    for (int index = 0; index < minEnds.length; index++) {
+      if (minEnds[index] < pageTimelines.get(index).getStart(target)) {
         return true;
       }
     }
