@@ -105,4 +105,4 @@ A deoptimized method's callees had been inlined, so they have only profiled code
 No gain, in one run each: `--memory 24g`, scratch files in memory, 24 compiler threads, `MaxInlineLevel=5` and 24 worker threads. With 16 threads the check took 12.5 s instead of 11.7 s,
 so the VM's 32 processors are probably 16 cores. Wrong guess: that the scratch files' page faults mattered.
 
-The target of 7 s is missed. It needs both a quarter less work in the steady state, whose profile is flat, and compiled code from the start, which this JDK's cache cannot hold.
+With one planted anomaly, the kept version took 9.7 s (9.3 to 9.8) against 12.8 s (12.6 to 13.7) at 0d993df5. The target of 7 s is missed. It needs both a quarter less work in the steady state, whose profile is flat, and compiled code from the start, which this JDK's cache cannot hold.

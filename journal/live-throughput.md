@@ -54,6 +54,21 @@ The recorded run took 2.8 s from the seal to the written report, and now takes 0
 | Each poll sorted all control records, and each node's copy of a digest was parsed | Records stay sorted, and equal digests are parsed once | Parsing from 1.1 to 0.4 s with 495,000 live keys |
 | With that many keys, the sweep changes every page, and each search during it took 2.5 s | Searches pause for twice their work until the incomplete keys are listed | The listing waited 1.1 s instead of 2.6 s |
 
+## On a dedicated machine
+
+One AMD EPYC core for each checker, six replays at a time, with all files in memory. Old is 0d993df5. Times are seconds, from one run each.
+
+| Replay | Version | Workload, CPU | Digests | Sweep of 10 s, CPU | Incomplete keys | Final check |
+|---|---|---|---|---|---|---|
+| 120 million at once | Old | 84 | 0.85 | 5.9 | 0.35 | 1.43 |
+| | New | 76 | 0.54 | 3.2 | 0.19 | 0.47 |
+| 360 million at once, twice | New | 203; 201 | 0.86; 0.88 | 5.4; 5.8 | 0.40; 0.41 | 0.55; 0.63 |
+| 52 million from 4,800 workers, at 350,000 a second | Old | 81 | 1.31 | 5.9 | 0.76 | 0.79 |
+| | New | 82 | 0.70 | 3.0 | 0.32 | 0.44 |
+
+**Neither fleet figure is reproduced.** The old version would catch up with 360 million in about 4 minutes here, not 9 to 12, and the catch-up gained only a tenth. The last replay has the shape of the run whose verdict took
+188 s, and the old version kept up with it. The fleet's slower cores, TLS, a page cache of 4 GiB and six clusters are all missing from the replay. So the growing pauses are a defect that could explain that run, and not its proven cause.
+
 ## Counts during the run
 
 A run with 33 clusters showed 83 cycles until its end, and then reported 7. The likely cause is the premature retirement above: two unread appends are predicted in rank order, and a wrong guess

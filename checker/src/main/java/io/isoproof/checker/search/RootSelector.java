@@ -78,7 +78,8 @@ final class RootSelector {
   }
 
   /** Returns false if no predecessor of {@code row} starts after the end of it or a later row. */
-  private boolean mayHaveRealtimePath(List<Timeline> pageTimelines, long[] minEnds, int pageIndex, int row) {
+  private boolean mayHaveRealtimePath(
+      List<Timeline> pageTimelines, long[] minEnds, int pageIndex, int row) {
     GraphPage page = graph.getPage(pageIndex);
     Adjacency adjacency = page.getAdjacency();
     long vertex = page.getBaseVertex() + row;
