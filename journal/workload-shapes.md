@@ -87,8 +87,16 @@ These runs shared 16 cores with a load of 60 to 100, so they committed several t
 | PostgreSQL 12.3, write skew | 10.8, 29.1, 22.1, 10.0, 12.9 | 19,000 to 78,000 | `hot`, and twice `index` too |
 | PostgreSQL 18 replicas, long fork | 18.8, 24.3, 18.9, 14.2, 10.3 | 19,000 to 65,000 | `observer`, and once `index` too |
 
-With 400 workers and one seed, the long fork took 19.3 s. PostgreSQL 12.3 was `valid` after 60 s and 325,604 transactions: a miss, whose
-cause was not examined.
+With 400 workers and one seed, the long fork took 19.3 s. PostgreSQL 12.3 was `valid` after 60 s and 325,604 transactions: a miss. That run
+had `long`, which [exhausts PostgreSQL's predicate locks](database-queries.md#pauses) and no longer runs at SERIALIZABLE. This is the likely
+cause, but that seed was not repeated. The runs below followed the change, with seeds from 7731, on 16 cores with a load of 70 to 250.
+
+| Bug | Seconds | With `standard` alone |
+|---|---|---|
+| PostgreSQL 12.3, 400 workers | 18.3, 14.9, 15.7, 26.8, 15.4 | |
+| PostgreSQL 18 replicas, 400 workers | None in 60 (284,287 transactions), 39.0, 28.2, 45.4, 21.2 | |
+| MariaDB | 11.8, 13.4, 11.0, 13.3 | 11.0, 11.4, 11.1 |
+| `mongodb-weak` | The whole 30, 15.5 | 19.9 |
 
 One run of `examples/nightly.yaml --duration 72s` there reached 34,716 transactions a second. 70.2% committed, each took 13.4 bytes, and it
 had 149,382 keys: 1.39 times what the standard shape alone is computed to have. `index` had 16% conflicts, `hot` 50% and `random` 46%.
