@@ -17,6 +17,8 @@ Options marked "tried" were built. The others were rejected by reasoning.
 | Writes lost long before a crash, as without fsync | Losses without a pause belong to the fault at which they end, unless losses also follow the last fault | A wider margin, which would cover the whole schedule. Extending every fault backwards (tried): continuous losses became 361 incidents |
 | An anomaly that needs no fault | One `continuous` incident, if the median part of the run has it away from every fault | An incident for each fault: 360 false leads in a night |
 | The parts for that median | As short as gives 5 anomalies on average | Ten parts (tried): 30 failovers in a Jepsen file became one continuous incident |
+| A dense schedule | If the margins cover most of the run and nothing is lost, compare the rate between faults with the rate during them | The median alone (tried): the default schedule has almost no second that is 2 s from a fault, so `--bug dirty-read` and `--bug lost-update` each blamed nine faults |
+| An incident's period | That of its first type | That of all types (tried): three later cycles turned MongoDB's 3 s of lost writes into 9 s |
 | Proofs | After the counts, the caller names up to 16 periods, and the checker proves an example in each | More examples at equal distances, which miss the largest of 360 incidents |
 | A cycle in a period | Recount up to 4 pages and take a counted pair, or else search | Only the search (tried): 14 of 24 incidents in three runs had no proof, because the sweep's append and a lost one form a pair that is a minute apart. With the recount, none |
 | Keys that the sweep confirms | 32, at equal parts of the missing appends | 8 at equal distances |
@@ -24,7 +26,7 @@ Options marked "tried" were built. The others were rejected by reasoning.
 | Errors by kind | In the workers' counts, without conflicts | Decoding the history's error column before the verdict |
 | The replay command | The user's arguments and the seed | `--replay RUN`, which needs the directory and omits the overrides |
 
-The report's time origin was the log record of the phase, 68 ms before the schedule's in one run. It is now the schedule's.
+The report's time origin was the log record of the phase, 68 ms before the schedule's in one run. It is now the schedule's, also in an export, whose first transaction came 3 s later in a run of MongoDB.
 
 ## Checks
 

@@ -20,9 +20,8 @@ final class ReplayCommand {
 
   private static final String OPTION_PREFIX = "database.options.";
 
-  /** The keys whose values can contain the plugin's options. */
-  private static final Pattern OPTION_KEY =
-      Pattern.compile("database(\\.(options|cluster-options)(\\..*)?)?");
+  /** The keys whose values can contain local options. {@code cluster-options} has none. */
+  private static final Pattern OPTION_KEY = Pattern.compile("database(\\.options(\\..*)?)?");
 
   private ReplayCommand() {}
 

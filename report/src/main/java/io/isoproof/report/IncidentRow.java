@@ -24,7 +24,7 @@ public record IncidentRow(
       DateTimeFormatter.ofPattern("HH:mm:ss 'UTC'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   public static final String CAVEAT =
-      "A fault at the time of the writes is a correlation, not a proven cause.";
+      "A fault at the time of the writes is a correlation, not a proven cause. To test that, repeat the run with --set faults=none.";
 
   /** Returns a phrase for each type, such as {@code lost-write: 148 appends (n1: 148)}. */
   public List<String> listAnomalies() {

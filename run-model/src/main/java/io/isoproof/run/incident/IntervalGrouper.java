@@ -7,6 +7,7 @@ import io.isoproof.proof.AnomalyType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,11 @@ final class IntervalGrouper {
    */
   private static final int EXCESS_FACTOR = 4;
 
+  /** Extends each disruption where the time between disruptions is compared with theirs. */
+  private static final long GAP_MARGIN_MILLIS = 500;
+
+  private static final int MIN_AFFECTED_GAP_COUNT = 3;
+
   private final long startSecond;
   private final long endSecond;
   private final NavigableMap<Long, List<Disruption>> disruptionsBySecond = new TreeMap<>();
@@ -58,12 +64,17 @@ final class IntervalGrouper {
   }
 
   List<IntervalGroup> groupIntervals(List<CountedInterval> intervals) {
+    // A loss, and the anomalies that follow from it, can have writes between two disruptions.
+    boolean comparesGaps =
+        2L * disruptionsBySecond.subMap(startSecond, endSecond).size() > endSecond - startSecond
+            && intervals.stream()
+                .noneMatch(interval -> interval.getType() == AnomalyType.LOST_WRITE);
     intervals.stream()
         .filter(CountedInterval::hasTime)
         .sorted(Comparator.comparingLong(CountedInterval::startSecond))
         .collect(groupingBy(CountedInterval::getType, TreeMap::new, toList()))
         .values()
-        .forEach(this::assignIntervals);
+        .forEach(ofType -> assignIntervals(ofType, comparesGaps));
     List<IntervalGroup> groups = new ArrayList<>();
     intervalsByDisruption.forEach(
         (disruption, assigned) -> groups.add(new IntervalGroup(assigned, disruption, false)));
@@ -77,7 +88,7 @@ final class IntervalGrouper {
   }
 
   /** {@code intervals} have one type, and ascend. */
-  private void assignIntervals(List<CountedInterval> intervals) {
+  private void assignIntervals(List<CountedInterval> intervals, boolean comparesGaps) {
     List<Optional<Disruption>> nearest =
         new ArrayList<>(intervals.stream().map(this::findNearestDisruption).toList());
     // A loss after the last disruption shows that losses need none.
@@ -93,7 +104,9 @@ final class IntervalGrouper {
           .orElse(undisrupted)
           .add(intervals.get(index));
     }
-    double continuousRate = estimateContinuousRate(undisrupted);
+    double continuousRate =
+        Math.max(
+            estimateContinuousRate(undisrupted), comparesGaps ? estimateGapRate(intervals) : 0);
     (continuousRate > 0 ? continuousIntervals : otherIntervals).addAll(undisrupted);
     disrupted.forEach(
         (disruption, assigned) -> {
@@ -190,6 +203,41 @@ final class IntervalGrouper {
     }
     Collections.sort(rates);
     return rates.size() < MIN_UNDISRUPTED_PART_COUNT ? 0 : rates.get((rates.size() - 1) / 2);
+  }
+
+  /**
+   * Returns the anomalies for each second between disruptions, for a schedule whose margins cover
+   * most of the run, as the default one's do. It is 0 if few gaps have an anomaly, or if the other
+   * seconds have a multiple of that rate.
+   */
+  private double estimateGapRate(List<CountedInterval> intervals) {
+    Map<Long, Long> gapStartsBySecond = new HashMap<>();
+    for (long second = startSecond; second < endSecond; second++) {
+      long middleMillis = second * 1000 + 500;
+      if (disruptionsBySecond.getOrDefault(second, List.of()).stream()
+          .allMatch(
+              other -> other.measureDistanceMillis(middleMillis) >= 500 + GAP_MARGIN_MILLIS)) {
+        gapStartsBySecond.put(second, gapStartsBySecond.getOrDefault(second - 1, second));
+      }
+    }
+    List<CountedInterval> inGaps =
+        intervals.stream()
+            .filter(interval -> interval.group().intervalSeconds() == 1)
+            .filter(interval -> gapStartsBySecond.containsKey(interval.startSecond()))
+            .toList();
+    if (inGaps.stream()
+            .map(interval -> gapStartsBySecond.get(interval.startSecond()))
+            .distinct()
+            .count()
+        < MIN_AFFECTED_GAP_COUNT) {
+      return 0;
+    }
+    long gapCount = CountedInterval.sumCounts(inGaps);
+    double gapRate = (double) gapCount / gapStartsBySecond.size();
+    long otherSeconds = endSecond - startSecond - gapStartsBySecond.size();
+    return CountedInterval.sumCounts(intervals) - gapCount <= EXCESS_FACTOR * gapRate * otherSeconds
+        ? gapRate
+        : 0;
   }
 
   /**

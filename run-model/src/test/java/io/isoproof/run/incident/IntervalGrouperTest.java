@@ -150,6 +150,35 @@ class IntervalGrouperTest {
   }
 
   @Test
+  void anomalyBetweenDenseFaultsIsContinuous() {
+    addDenseFaults();
+    addCounts(G1A, "n1", 0, 100, 10);
+
+    assertThat(describeIncidents()).containsExactly("0-100 continuous [G1a 1000]");
+  }
+
+  /** Each fault has {@code activeRate} anomalies a second, and 1 in the gap before it. */
+  @ParameterizedTest
+  @CsvSource({"G1A, 50", "LOST_WRITE, 1"})
+  void denseFaultsKeepTheirOwnAnomalies(AnomalyType type, long activeRate) {
+    addDenseFaults();
+    for (long second = 3; second < 95; second += 6) {
+      addCounts(type, "n1", second, second + 2, activeRate);
+      addCounts(type, "n1", second - 2, second - 1, 1);
+    }
+
+    assertThat(listIncidents()).hasSize(16).allMatch(incident -> incident.fault() != null);
+  }
+
+  /** As in the default schedule, no second is more than 2 s from a fault. */
+  private void addDenseFaults() {
+    disruptions.clear();
+    for (int id = 1; id <= 16; id++) {
+      disruptions.add(createFault(id, "n1", 6L * id - 3, 6L * id));
+    }
+  }
+
+  @Test
   void writesWithoutATimeAreOneIncident() {
     counts.add(createCount(G1A, null, 5, 1, new TreeMap<>(Map.of(25L, 2L))));
 
