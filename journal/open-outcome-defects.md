@@ -1,11 +1,16 @@
 # Open defects
 
-The README's [known issues](../README.md#known-issues) are the open bugs. Each has a test that is expected to fail.
+The README's [known issues](../README.md#known-issues) are the open bugs. The two current ones still need a test that is expected to fail.
 
 ## Without a wrong outcome or a test
 
 - By reading, the sweep's own result can miss a loss if an unanswered confirming append to the same key never commits. The checker's proof is unaffected.
 - A refused run prints "unplanned interruption" for its nodes, and its exit takes 180 s longer if its coordinator is killed meanwhile. `pid-command` with a foreground start command ends as `unknown`, without naming the fix. A hanging `pid-command` takes 30 s, not 10 s.
+- A pass of the sweep ends 4 to 8 s after a node's machine is found lost, and the progress line's time left stands still meanwhile.
+- A killed or hung reader leaves up to 1,024 invocations without operations in the count of indeterminate transactions.
+- The reference store does not refuse a data directory in its former format.
+- The finding `anomaly` names no cluster. `incidents` and `clusters` do.
+- With `faults.concurrency`, a short run can be `unknown` because of skipped faults.
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
 - The recorders once stalled for 19 s at 450,000 transactions a second. The [cause](recorder-overload.md) is not isolated.
 
@@ -72,6 +77,8 @@ Every batch of fresh seeds under the stricter oracle:
 | 8ed2d3f3, with the monitor and the key layout | 5,000 | 0 |
 | c1070145 | 16,000 | 0 |
 | Before b7feb5b3, from seed 13,000,000 | 19,000 | 5 |
+| Before 6bdbf29a, with readers and overlapping faults | 3,000 | 9 |
+| With the sweep's sealed steps and readers | 7,000 | 1 |
 
 Each diagnosed violation led to a fix of the product, the oracle or a document, or to a known issue.
 
@@ -80,6 +87,8 @@ Each diagnosed violation led to a fix of the product, the oracle or a document, 
 An independent reviewer read each changed test and oracle. These remain weaker than they should be:
 
 - `RunSimulationTest` draws its failures from the random stream of its message delays, so protocol changes alter its regression seeds. Of 84, these inject other failures than at 0c36e30, and need directed scenarios: 567901, 1060419, 2006966, 2020287, 2078368, 3301939, 3318428, 3417668, 3576182, 3612680, 3663933, 4517298, 4614831 and 4625339.
+- The simulator has no volumes, index queries or `long` workers, and the audits' plugins declare no queries or pauses.
+- `FleetRunTest` gives a reader 30 s to start, so no system test uses one at the default settle time.
 - The planner's estimate of a history's size counts a bucket's reads as one. That matches the measured rotation, but was not measured for larger buckets.
 - `FaultObserver`, `ProcessFaultTest` and `FaultWatchTest` can skip a case even if `CI` is set.
 - `DatabaseExampleTest` gives MariaDB at least 15 s and PostgreSQL 12.3 at least 30 s, since their examples use the rotation.
