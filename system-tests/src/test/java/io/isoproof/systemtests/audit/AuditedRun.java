@@ -103,9 +103,14 @@ final class AuditedRun implements AutoCloseable {
                     .allMatch(MetricsSample.RecorderHealth::active));
   }
 
-  /** Waits until the observer has seen a node down, a node stopped and a packet filter. */
+  /**
+   * Waits until the observer has seen a node down, a node stopped and a packet filter. A crash
+   * stops a node for an instant before it kills it, so this also waits for a whole pause.
+   */
   void awaitEachEffectKind() throws Exception {
     run.awaitStatus("each kind of effect was observed", _ -> observer.hasSeenEachKind());
+    IsoproofProcess.waitUntil(
+        "a pause has healed", () -> run.readProgress().contains("healed: pause"));
   }
 
   void awaitCallCount(int count) throws Exception {
