@@ -11,6 +11,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs. The tw
 - The reference store does not refuse a data directory in its former format.
 - The finding `anomaly` names no cluster. `incidents` and `clusters` do.
 - With `faults.concurrency`, a short run can be `unknown` because of skipped faults.
+- MongoDB once failed the conformance check `blocking` at a load average of about 120: 1 of 193 transactions was still blocked 4 s after its timeout and an interrupt. The cause is unknown.
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
 - The recorders once stalled for 19 s at 450,000 transactions a second. The [cause](recorder-overload.md) is not isolated.
 

@@ -74,3 +74,9 @@ So the example's verdict is not certain under the rotation. Its long test runs `
 Each node of `examples/patroni` runs one member of etcd beside Patroni, so the example needs no process outside the run, and a partition cuts both. Patroni and etcd are Debian's 3.0.2 and 3.4.23.
 
 The first version used Patroni's `etcd3` section, and its first run with strict synchronous replication proved `incompatible-order`. That was no false alarm. The primary n3 was isolated for 12 s, and demoted itself. n2 was promoted, and committed with n1 as its synchronous standby. When the partition healed, n3 still took itself for the lock's owner. `Etcd3._update_leader` then writes the leader key without a condition, so n3 replaced n2 in the key, promoted itself to a second timeline 3, and n2's commits were gone. The `etcd` section, for etcd's version 2 API, updates the key with `prevValue`. The example uses that.
+
+## A long fork on one MariaDB node
+
+`examples/mariadb-snapshot-isolation.yaml --seed 640575678` proved at least five `G-nonadjacent-item` cycles in 84,702 transactions, on MariaDB 10.11.19 with one node, no faults and a load average of about 120. Two `observer` transactions each read a bucket with one statement. One saw an append to key 41 but not one to key 46, and the other saw only the append to key 46. No commit order gives both snapshots.
+
+The shape's single query made this visible: earlier runs read the keys one at a time. The suspected cause is a read view that is not taken atomically while its thread is preempted. No independent client has confirmed that yet. The example's test now runs the shape `standard`, as it did before the rotation.

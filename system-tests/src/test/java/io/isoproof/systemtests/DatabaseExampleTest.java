@@ -88,9 +88,10 @@ class DatabaseExampleTest {
   void exampleGivesItsDocumentedVerdict(String example, String installation, String anomaly)
       throws Exception {
     InstalledDatabases.assumeInstalled(installation);
-    // PostgreSQL 18 has shown a write skew under the hot shape (journal/real-databases.md).
+    // PostgreSQL 18 has shown a write skew under the hot shape, and MariaDB a long fork under the
+    // observer shape (journal/real-databases.md).
     String[] options =
-        example.equals("postgresql")
+        List.of("postgresql", "mariadb-snapshot-isolation").contains(example)
             ? new String[] {"--set=workload.shapes=standard"}
             : new String[0];
     verifyExample(example, Stream.ofNullable(anomaly).toList(), options);
