@@ -91,9 +91,12 @@ class DatabaseExampleTest {
     // PostgreSQL 18 has shown a write skew under the hot shape, and MariaDB a long fork under the
     // observer shape (journal/real-databases.md).
     String[] options =
-        List.of("postgresql", "mariadb-snapshot-isolation").contains(example)
-            ? new String[] {"--set=workload.shapes=standard"}
-            : new String[0];
+        switch (example) {
+          case "postgresql" -> new String[] {"--set=workload.shapes=standard"};
+          case "mariadb-snapshot-isolation" ->
+              new String[] {"--set=workload.workers=16", "--set=workload.live-keys=32"};
+          default -> new String[0];
+        };
     verifyExample(example, Stream.ofNullable(anomaly).toList(), options);
   }
 
