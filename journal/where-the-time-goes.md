@@ -55,6 +55,22 @@ This build has [a reader beside each node](node-readers.md), [pages of keys](swe
 
 The waiting is gone: the six fast nodes were 76 to 85% busy until they finished. Two thirds of the sweep is now the tail of three machines whose hosts were overcommitted.
 
+## The night at e767c761: 21.8 s
+
+The same VMs, with whole-range requests and [the checker's changes](live-throughput.md): 361.3 million transactions at 124,000 a second, 20.0 million keys and 98 faults. The hosts' load differs between the nights, so the sweep's gain is not all the code's.
+
+| Phase | Took, s | Limit, s | Machines done: half; 90%; last, s | Computing | Kernel | Disk | Stolen | Idle | Waiting for |
+|---|---|---|---|---|---|---|---|---|---|
+| Heal and settle | 3.5 | 2.4 | One checker answers | Checkers 80% | 9% | 1% | 2% | 9% | The digests, then the readers' start |
+| **Sweep** | **15.5** | 2.0 | Nodes: **12.5; 15.5; 15.7** | Nodes 43%, workers 4% | 10%, 2% | 1%, 0% | 10%, 2% | 36%, 92% | The nodes' cores |
+| Rereads, stop and seal | 1.3 | 0.5 | | Checkers 59% | 5% | 0% | 5% | 32% | The checker's core, and the nodes' exits |
+| Final check | 1.5 | 0.1 | The first checker counts | Checkers 92% | 6% | 0% | 2% | 0% | The checker's core |
+| **Total** | **21.8** | **5.0** | | | | | | | |
+
+A read of a range took 3.4 to 8.8 ms at the median, by node, and 87 to 127 ms at the 99th percentile. The two nodes without stolen time finished after 6.6 and 7.1 s, with 22 and 23 CPU s. The three last had 11 to 30% stolen, and needed 33 to 45 CPU s.
+
+**What stands in the way of 15 s:** the CPU time of a node and its reader, 1.1 µs a key on an idle host and up to twice that on a busy one, while the workers' machines are 92% idle. Untried: giving a slow node's hashing back to the workers, and compiling the reader during the settle time.
+
 ## The question for 100 small machines
 
 A million transactions a second on 500 one-core machines needs five cells of 300 nodes, 20,000 workers and 200,000 a second each. No run had packed a machine that densely. Which role saturates first in one such cell?
