@@ -12,6 +12,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs. The tw
 - The finding `anomaly` names no cluster. `incidents` and `clusters` do.
 - With `faults.concurrency`, a short run can be `unknown` because of skipped faults.
 - MongoDB once failed the conformance check `blocking` at a load average of about 120: 1 of 193 transactions was still blocked 4 s after its timeout and an interrupt. The cause is unknown.
+- A night on e767c761 counted 1 cycle where about 7 firings of `lost-update` were expected, which chance gives in under 1% of nights. Two nights on earlier builds counted 8 each. A cold check by the same build also found 1, and a run of 3.9 million transactions at 1e-5 counted 34 anomalies for 39 expected firings. The store does not log its firings, so a loss of cycles in long histories is not ruled out. Next: log them, and compare.
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
 - The recorders once stalled for 19 s at 450,000 transactions a second. The [cause](recorder-overload.md) is not isolated.
 
