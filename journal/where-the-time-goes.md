@@ -91,3 +91,7 @@ One run each. The cell has 100 one-core machines: a coordinator, five recorders,
 - The checker needed 4.8 µs a transaction with 33 clusters, and 1.8 µs in the night.
 - The workload began 55 s after the command with 198 processes. 43 to 56% of the planned faults were skipped, because their cluster was still recovering.
 - The progress line counted 83 cycles where the result had "at least 7".
+
+## The question for one 32-core machine
+
+The target of 15 s is stated for a night on one machine, where nine nodes, their readers and the checker share 32 cores. No such night has run since the rotation and the readers. Which role's CPU time limits its sweep? And does the checker count a cycle for each logged firing of a rare bug, which the last night left in doubt? The night needs an otherwise idle machine for an hour.
