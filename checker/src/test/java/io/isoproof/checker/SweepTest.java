@@ -181,6 +181,49 @@ class SweepTest {
   }
 
   @Test
+  void nodeThatLacksOnlyAnUncommittedElementOfAnotherLacksNoAppend() {
+    assertThat(listIncompleteKeysOfNodes("ax1", "sweep-pinned rx19", "sweep-pinned rx1")).isEmpty();
+    assertThat(
+            listIncompleteKeysOfNodes("ax1", "fail ax9", "sweep-pinned rx19", "sweep-pinned rx1"))
+        .isEmpty();
+  }
+
+  @Test
+  void uncommittedElementDoesNotReplaceAMissingAppend() {
+    assertThat(listIncompleteKeysOfNodes("ax1", "ax2", "sweep-pinned rx19", "sweep-pinned rx12"))
+        .containsExactly((long) 'x');
+    assertThat(
+            listIncompleteKeysOfNodes("ax1", "info ax9", "sweep-pinned rx19", "sweep-pinned rx1"))
+        .containsExactly((long) 'x');
+  }
+
+  /** Runs each of the transactions on a node of its own. */
+  private static List<Long> listIncompleteKeysOfNodes(String... lines) {
+    List<RecordedTransaction> transactions =
+        Histories.parseTransactions(lines).stream()
+            .map(
+                parsed ->
+                    new RecordedTransaction(
+                        parsed.id(),
+                        parsed.process(),
+                        parsed.outcome(),
+                        parsed.sweepKind(),
+                        parsed.microOperations(),
+                        parsed.timing(),
+                        "node-" + parsed.id(),
+                        null,
+                        null))
+            .toList();
+    try (LiveCheck check =
+        new LiveCheck(
+            new InMemoryHistory(transactions),
+            CheckOptions.forModels(ConsistencyModel.SNAPSHOT_ISOLATION),
+            MINIMAL_TUNING)) {
+      return check.listIncompleteKeys(Map.of(0, 0L), 10).orElseThrow().get(0).listKeys();
+    }
+  }
+
+  @Test
   void listsNoKeysFromAHistoryWithGaps() {
     HistorySource history =
         new InMemoryHistory(

@@ -19,7 +19,12 @@ public record KeyPage(
   public static final int UNREAD = -1;
 
   /** A key, and the length of its list on a node that lacks nothing. */
-  public record Entry(long key, int expectedLength) {}
+  public record Entry(long key, int expectedLength) {
+    /** Returns whether a node that served {@code length} elements lacks one. */
+    boolean isIncomplete(int length) {
+      return length != UNREAD && length < expectedLength;
+    }
+  }
 
   public List<Long> listKeys() {
     return entries.stream().map(Entry::key).toList();

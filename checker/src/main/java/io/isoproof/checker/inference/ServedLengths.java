@@ -11,6 +11,7 @@ import io.isoproof.history.digest.KeyRanges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,10 @@ final class ServedLengths {
   private final HistorySource history;
   private final LongFunction<KeyState> stateLoader;
   private final List<KeyPage.Entry> entries;
+
+  /** Elements that the lengths exclude. No digest has one. */
+  private final Map<Long, LongSet> ignoredValuesByKey;
+
   private final Long2IntMap indexesByKey = new Long2IntOpenHashMap();
   private final Map<Long, DigestCoverage.Entry> digestsByRank = new HashMap<>();
   private final Map<Long, List<Long>> keysByRange;
@@ -37,7 +42,9 @@ final class ServedLengths {
       HistorySource history,
       LongFunction<KeyState> stateLoader,
       DigestCoverage digests,
-      List<KeyPage.Entry> entries) {
+      List<KeyPage.Entry> entries,
+      Map<Long, LongSet> ignoredValuesByKey) {
+    this.ignoredValuesByKey = ignoredValuesByKey;
     this.history = history;
     this.stateLoader = stateLoader;
     this.entries = entries;
@@ -70,7 +77,7 @@ final class ServedLengths {
   }
 
   private boolean isIncomplete(int[] lengths, int index) {
-    return lengths[index] != KeyPage.UNREAD && lengths[index] < entries.get(index).expectedLength();
+    return entries.get(index).isIncomplete(lengths[index]);
   }
 
   private void addBlock(int blockIndex, TransactionBlock block) {
@@ -122,7 +129,14 @@ final class ServedLengths {
           && node != null
           && operation instanceof MicroOperation.Read read
           && read.values() != null) {
-        setLength(node, read.key(), read.values().size());
+        LongSet ignoredValues = ignoredValuesByKey.getOrDefault(read.key(), LongSet.of());
+        setLength(
+            node,
+            read.key(),
+            (int)
+                read.values().stream()
+                    .filter(value -> !ignoredValues.contains((long) value))
+                    .count());
       }
     }
   }

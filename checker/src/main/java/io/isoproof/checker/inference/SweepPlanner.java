@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -158,10 +159,14 @@ final class SweepPlanner {
             .entrySet().stream()
                 .map(entry -> new KeyPage.Entry(entry.getKey(), entry.getValue()))
                 .toList();
-    List<KeyPage.Entry> pageEntries = entries.subList(0, Math.min(pageSize, entries.size()));
+    LongFunction<KeyState> stateLoader = key -> keys.loadState(0, key);
+    List<KeyPage.Entry> pageEntries =
+        new UncommittedElements(context, stateLoader)
+            .selectIncompleteEntries(
+                entries.subList(0, Math.min(pageSize, entries.size())), digests);
     return new KeyPage(
         pageEntries,
-        new ServedLengths(context.history(), key -> keys.loadState(0, key), digests, pageEntries)
+        new ServedLengths(context.history(), stateLoader, digests, pageEntries, Map.of())
             .findLengths(context.firstSweepRank().get()),
         entries.size() > pageSize ? Long.valueOf(entries.get(pageSize).key()) : endKey);
   }
