@@ -26,6 +26,7 @@
     <module>agent</module>
     <module>run-model</module>
     <module>report</module>
+    <module>campaign</module>
     <module>coordinator</module>
     <module>conformance</module>
     <module>databases/reference</module>
@@ -167,6 +168,11 @@
       <dependency>
         <groupId>io.isoproof</groupId>
         <artifactId>isoproof-report</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isoproof</groupId>
+        <artifactId>isoproof-campaign</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

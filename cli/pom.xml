@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-campaign</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
       <artifactId>isoproof-conformance</artifactId>
     </dependency>
     <dependency>

@@ -21,7 +21,8 @@ final class ReplayCommand {
   private static final String OPTION_PREFIX = "database.options.";
 
   /** The keys whose values can contain local options. {@code cluster-options} has none. */
-  private static final Pattern OPTION_KEY = Pattern.compile("database(\\.options(\\..*)?)?");
+  private static final Pattern OPTION_KEY =
+      Pattern.compile("database(\\.options(\\..*)?)?|matrix(\\..*)?");
 
   private ReplayCommand() {}
 

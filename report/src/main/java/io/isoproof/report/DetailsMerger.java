@@ -49,6 +49,7 @@ record DetailsMerger(RunManifest manifest, List<CellResult> cells) {
         new WorkloadRate(
             Math.round(manifest.configuration().workload().rate()),
             sumValues(details -> details.rate().actual())),
+        streamValues(RunDetails::latency).reduce(TransactionLatency::computeMaxima).orElse(null),
         streamValues(RunDetails::clockSkewBound).reduce(SkewBound::computeMaxima).orElse(null),
         concatenateElements(RunDetails::faults),
         concatenateElements(RunDetails::interruptions),

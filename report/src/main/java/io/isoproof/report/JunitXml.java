@@ -49,17 +49,43 @@ public final class JunitXml {
 
   record TestCase(String name, Status status, String message, String detail) {}
 
-  /** When a run started, and the duration of its workload. */
-  private record Timing(@Nullable Long startTimeMillis, long durationMillis) {
-    static final Timing UNKNOWN = new Timing(null, 0);
+  /** When a suite started, and the durations of its first cases. The others take no time. */
+  private record Timing(@Nullable Long startTimeMillis, List<Long> caseMillis) {
+    static final Timing UNKNOWN = new Timing(null, List.of());
 
+    /** CI servers add up the cases' times, so the verdict's case has the workload's duration. */
     static Timing measureRun(RunDetails run) {
       return new Timing(
-          run.run().startTimeMillis(), run.duration() == null ? 0 : run.duration().actualMillis());
+          run.run().startTimeMillis(),
+          run.duration() == null ? List.of() : List.of(run.duration().actualMillis()));
+    }
+
+    long sumMillis() {
+      return caseMillis.stream().mapToLong(Long::longValue).sum();
+    }
+
+    long getCaseMillis(int index) {
+      return index < caseMillis.size() ? caseMillis.get(index) : 0;
     }
   }
 
+  /** One test of a campaign, with all of its runs. */
+  public record CampaignCase(
+      String name, RunOutcome.Kind kind, String message, String detail, long durationMillis) {}
+
   private JunitXml() {}
+
+  public static String formatCampaign(
+      long startTimeMillis, Map<String, String> properties, List<CampaignCase> cases) {
+    return formatSuite(
+        "isoproof.campaign",
+        new Timing(startTimeMillis, cases.stream().map(CampaignCase::durationMillis).toList()),
+        properties,
+        cases.stream()
+            .map(
+                test -> new TestCase(test.name, decideStatus(test.kind), test.message, test.detail))
+            .toList());
+  }
 
   public static String formatReport(Report report) {
     List<TestCase> testCases = new ArrayList<>(List.of(createVerdictCase(report)));
@@ -224,7 +250,7 @@ public final class JunitXml {
     xml.writeAttribute("failures", Long.toString(countCases(testCases, Status.FAILURE)));
     xml.writeAttribute("errors", Long.toString(countCases(testCases, Status.ERROR)));
     xml.writeAttribute("skipped", Long.toString(countCases(testCases, Status.SKIPPED)));
-    xml.writeAttribute("time", formatSeconds(timing.durationMillis()));
+    xml.writeAttribute("time", formatSeconds(timing.sumMillis()));
     if (timing.startTimeMillis() != null) {
       xml.writeAttribute(
           "timestamp", TIMESTAMP_FORMAT.format(Instant.ofEpochMilli(timing.startTimeMillis())));
@@ -240,8 +266,7 @@ public final class JunitXml {
     xml.writeEndElement();
     for (int index = 0; index < testCases.size(); index++) {
       xml.writeCharacters("\n  ");
-      // CI servers add up the cases' times, so the verdict's case has the whole duration.
-      writeCase(xml, name, testCases.get(index), index == 0 ? timing.durationMillis() : 0);
+      writeCase(xml, name, testCases.get(index), timing.getCaseMillis(index));
     }
     xml.writeCharacters("\n");
     xml.writeEndDocument();

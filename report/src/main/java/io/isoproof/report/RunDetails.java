@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cells empty for a single history
  * @param duration null if no cell has a result, as is {@code coverage}
+ * @param latency null if no transaction completed
  * @param clockSkewBound null if the history has no clock measurement
  * @param convergence null without a final sweep
  * @param timeToVerdict {@code total-millis} and its parts; empty until the coordinator adds them
@@ -44,6 +45,7 @@ public record RunDetails(
     long nodeMachineCount,
     long lostNodeMachineCount,
     WorkloadRate rate,
+    @JsonInclude(NON_NULL) @Nullable TransactionLatency latency,
     @Nullable SkewBound clockSkewBound,
     List<CellScoped<FaultRecord>> faults,
     List<CellScoped<NodeInterval>> interruptions,
@@ -73,6 +75,7 @@ public record RunDetails(
         evidence.nodeMachineCount(),
         evidence.lostNodeMachineCount(),
         WorkloadRate.measureRate(report, evidence),
+        TransactionLatency.summarizeSamples(log.getSamples()).orElse(null),
         report.skewBound(),
         CellScoped.wrapValues(log.getFaults()),
         CellScoped.wrapValues(log.getNodeTimeline().listInterruptions()),

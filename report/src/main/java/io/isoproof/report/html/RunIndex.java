@@ -31,7 +31,7 @@ public final class RunIndex {
   private final List<RunSummary> runs;
   private final Map<List<String>, String> marksByDirectoryAndType = new HashMap<>();
 
-  private RunIndex(List<RunSummary> runsInTimeOrder) {
+  public RunIndex(List<RunSummary> runsInTimeOrder) {
     runs = runsInTimeOrder.reversed();
     Map<String, Set<String>> seenTypesByTest = new HashMap<>();
     Map<String, Set<String>> currentTypesByTest = new HashMap<>();

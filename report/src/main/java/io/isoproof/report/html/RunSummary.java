@@ -10,10 +10,12 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One row of the index of runs.
  *
+ * @param directoryName the run's path from the page
  * @param verdict the run's outcome, or unfinished if the run has no readable results.json
  */
 public record RunSummary(
@@ -24,8 +26,9 @@ public record RunSummary(
     String verdict,
     long transactionCount,
     List<String> anomalyTypes,
-    long stuckFaultCount) {
-  static final String UNFINISHED = "unfinished";
+    long stuckFaultCount,
+    boolean deleted) {
+  public static final String UNFINISHED = "unfinished";
 
   static RunSummary summarizeResults(
       String directoryName, RunResults results, long defaultStartMillis) {
@@ -41,11 +44,12 @@ public record RunSummary(
         results.anomalyTypes().stream().map(AnomalyType::toString).toList(),
         details.map(RunDetails::listFaults).orElse(List.of()).stream()
             .filter(fault -> fault.state() == FaultState.STUCK)
-            .count());
+            .count(),
+        false);
   }
 
   static RunSummary createUnfinished(String directoryName, long startMillis) {
-    return new RunSummary(directoryName, "", "", startMillis, UNFINISHED, 0, List.of(), 0);
+    return new RunSummary(directoryName, "", "", startMillis, UNFINISHED, 0, List.of(), 0, false);
   }
 
   /** Returns whether the absence of an anomaly type from this run is evidence. */
@@ -53,9 +57,17 @@ public record RunSummary(
     return !verdict.equals(UNFINISHED) && !verdict.equals(Keywords.formatKeyword(Verdict.UNKNOWN));
   }
 
-  /** Returns the relative URL of the run's report, or of its directory if it is unfinished. */
-  public String formatLink() {
-    String directory = URLEncoder.encode(directoryName, StandardCharsets.UTF_8).replace("+", "%20");
-    return directory + "/" + (verdict.equals(UNFINISHED) ? "" : HtmlReport.FILE_NAME);
+  /**
+   * Returns the relative URL of the run's report, or of its directory if it is unfinished. A
+   * deleted run has none.
+   */
+  public @Nullable String formatLink() {
+    String directory =
+        URLEncoder.encode(directoryName, StandardCharsets.UTF_8)
+            .replace("+", "%20")
+            .replace("%2F", "/");
+    return deleted
+        ? null
+        : directory + "/" + (verdict.equals(UNFINISHED) ? "" : HtmlReport.FILE_NAME);
   }
 }

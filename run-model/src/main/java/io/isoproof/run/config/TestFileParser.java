@@ -53,6 +53,7 @@ public final class TestFileParser {
           "health",
           "timeouts",
           "fleet",
+          TestMatrix.KEY,
           "metrics-port");
   static final List<String> RECORDING_KEYS =
       List.of("recorders", "max-size", "keep-runs", "clock-faults");
@@ -71,7 +72,19 @@ public final class TestFileParser {
       List.of("coordinators", "credentials", "agents", "join-timeout", "cells", "max-lost");
   private static final List<String> SCHEDULE_FILE_KEYS = List.of("duration", "seed", "faults");
 
-  private final Map<String, Node> overrides = new HashMap<>();
+  private final Map<String, Node> overrides;
+
+  public TestFileParser() {
+    this(Map.of());
+  }
+
+  TestFileParser(Map<String, Node> overrides) {
+    this.overrides = new HashMap<>(overrides);
+  }
+
+  Map<String, Node> getOverrides() {
+    return Map.copyOf(overrides);
+  }
 
   /** Replaces the value at the dotted {@code path} with the YAML {@code text} of an option. */
   public void addOverride(String optionName, String path, String text) {
@@ -99,6 +112,7 @@ public final class TestFileParser {
     Path absoluteFile = (file == null ? Path.of("default") : file).toAbsolutePath().normalize();
     Path baseDirectory = requireNonNull(absoluteFile.getParent());
     YamlMapping root = new YamlValue(document, "", overrides).asMapping(ROOT_KEYS);
+    TestMatrix.requireOneCombination(root, this::isOverridden);
     DatabaseParser databaseParser =
         new DatabaseParser(root.getMapping("database", DatabaseParser.KEYS), baseDirectory);
     YamlMapping fleetSection = root.getMapping("fleet", FLEET_KEYS);
@@ -141,7 +155,7 @@ public final class TestFileParser {
     return isOverridden("database.options." + name);
   }
 
-  private boolean isOverridden(String path) {
+  boolean isOverridden(String path) {
     return overrides.keySet().stream().anyMatch(key -> (path + ".").startsWith(key + "."));
   }
 
