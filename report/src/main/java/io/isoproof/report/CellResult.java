@@ -130,7 +130,7 @@ public record CellResult(
     }
     return switch (kind) {
       case INVALID, UNKNOWN, BAD_INPUT -> createMissing(cell, kind, reason);
-      case VALID, STUCK_FAULT, UNHEALTHY ->
+      case VALID, KNOWN_ANOMALIES, STUCK_FAULT, UNHEALTHY ->
           createMissing(
               cell,
               "It ended as %s, but %s is missing or damaged."

@@ -6,6 +6,7 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.Proof;
 import io.isoproof.run.incident.Incident;
 import io.isoproof.run.incident.Incidents;
+import io.isoproof.run.incident.KnownAnomalyResult;
 import io.isoproof.run.incident.WorkloadPeriod;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunLog;
@@ -152,6 +153,11 @@ public record CheckReport(
         .forEach(proof -> pathsByProof.put(proof, files.next().path()));
     return CellScoped.wrapValues(
         incidents.listIncidents(proof -> Objects.requireNonNull(pathsByProof.get(proof))));
+  }
+
+  @Override
+  public List<KnownAnomalyResult> listKnownAnomalies() {
+    return List.of();
   }
 
   @Override

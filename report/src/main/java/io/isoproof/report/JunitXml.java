@@ -217,7 +217,7 @@ public final class JunitXml {
 
   private static Status decideStatus(RunOutcome.Kind kind) {
     return switch (kind) {
-      case VALID -> Status.PASSED;
+      case VALID, KNOWN_ANOMALIES -> Status.PASSED;
       case INVALID, UNHEALTHY -> Status.FAILURE;
       case UNKNOWN, STUCK_FAULT, BAD_INPUT -> Status.ERROR;
     };

@@ -8,7 +8,9 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ViolatedModels;
+import io.isoproof.run.config.KnownAnomaly;
 import io.isoproof.run.incident.Incident;
+import io.isoproof.run.incident.KnownAnomalyResult;
 import io.isoproof.run.outcome.Finding;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.state.RunManifest;
@@ -220,6 +222,15 @@ public final class MergedReport implements Report {
             incident ->
                 incident.withProofs(incident.proofs().stream().map(cell::resolvePath).toList()))
         .map(incident -> new CellScoped<>(cell.cell().name(), incident));
+  }
+
+  @Override
+  public List<KnownAnomalyResult> listKnownAnomalies() {
+    Map<KnownAnomaly, KnownAnomalyResult> totals = new LinkedHashMap<>();
+    streamResults()
+        .flatMap(cell -> cell.knownAnomalies().stream())
+        .forEach(part -> totals.merge(part.declaration(), part, KnownAnomalyResult::addResult));
+    return List.copyOf(totals.values());
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.explain.ProofExplainer;
 import io.isoproof.run.incident.Incident;
+import io.isoproof.run.incident.KnownAnomalyResult;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.outcome.Finding;
@@ -55,6 +56,9 @@ public interface Report {
   /** Returns the incidents in {@link Incident#ORDER}. */
   List<CellScoped<Incident>> listIncidents();
 
+  /** Returns what each of the test's {@code known-anomalies} covered, in their order. */
+  List<KnownAnomalyResult> listKnownAnomalies();
+
   /** Returns {@link #listProofFiles}, and in a run with cells, each cell's leading proof. */
   List<ProofFile> listAvailableProofs();
 
@@ -81,7 +85,7 @@ public interface Report {
     return findDetails().map(RunDetails::health).orElse(List.of());
   }
 
-  /** Returns valid, invalid, unknown, stuck-fault or unhealthy. */
+  /** Returns valid, known-anomalies, invalid, unknown, stuck-fault or unhealthy. */
   default String formatOutcome() {
     return Keywords.formatKeyword(getKind());
   }

@@ -14,6 +14,7 @@ import io.isoproof.api.FaultEffect;
 import io.isoproof.checker.CountUnit;
 import io.isoproof.checker.Verdict;
 import io.isoproof.run.incident.Incident;
+import io.isoproof.run.incident.KnownAnomalyResult;
 import io.isoproof.run.outcome.FindingKind;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.Keywords;
@@ -33,6 +34,7 @@ final class ResultsKeywords {
     addEnum(module, Incident.WriteTiming.class, Keywords::formatKeyword);
     addEnum(module, Incident.Kind.class, Keywords::formatKeyword);
     addEnum(module, FindingKind.class, Keywords::formatKeyword);
+    addEnum(module, KnownAnomalyResult.Status.class, Keywords::formatKeyword);
     return module;
   }
 

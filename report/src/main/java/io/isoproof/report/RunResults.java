@@ -1,5 +1,6 @@
 package io.isoproof.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.isoproof.checker.CheckResult;
@@ -9,6 +10,7 @@ import io.isoproof.history.Gap;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.incident.Incident;
+import io.isoproof.run.incident.KnownAnomalyResult;
 import io.isoproof.run.outcome.Finding;
 import io.isoproof.run.outcome.RunOutcome;
 import java.util.Collection;
@@ -40,6 +42,7 @@ public record RunResults(
     List<AnomalyType> permittedAnomalyTypes,
     List<AnomalyTotal> anomalyCounts,
     List<CellScoped<Incident>> incidents,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<KnownAnomalyResult> knownAnomalies,
     List<Gap> gaps,
     CheckStatistics statistics,
     @JsonUnwrapped @Nullable RunDetails details,
@@ -67,6 +70,7 @@ public record RunResults(
         sortByName(result.permittedProofs().keySet()),
         report.listAnomalyTotals(),
         report.listIncidents(),
+        report.listKnownAnomalies(),
         result.gaps(),
         result.statistics(),
         report.findDetails().orElse(null),

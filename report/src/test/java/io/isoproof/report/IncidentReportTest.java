@@ -54,7 +54,7 @@ class IncidentReportTest {
              "start-millis": 20000, "end-millis": 22000, "kind": "fault",
              "fault": {"id": 2, "description": "partition (isolate) n1", "start-millis": 19000,
                        "end-millis": 24000, "writes": "during"},
-             "proofs": ["proofs/G1a-1.json"]}
+             "proofs": ["proofs/G1a-1.json"], "known": false}
             """));
     assertThat(ResultsJson.readResults(directory).incidents())
         .hasSize(2)

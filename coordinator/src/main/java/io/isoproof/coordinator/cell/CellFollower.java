@@ -271,7 +271,8 @@ final class CellFollower {
   private void finishCell(RunStatus lastStatus, RunOutcome outcome) {
     boolean isCredible =
         switch (outcome.kind()) {
-          case VALID, STUCK_FAULT, UNHEALTHY -> directory.hasResults(outcome.kind());
+          case VALID, KNOWN_ANOMALIES, STUCK_FAULT, UNHEALTHY ->
+              directory.hasResults(outcome.kind());
           case INVALID, UNKNOWN, BAD_INPUT -> true;
         };
     RunOutcome finalOutcome = isCredible ? outcome : createMissingOutcome();

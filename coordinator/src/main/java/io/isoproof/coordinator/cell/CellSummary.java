@@ -61,7 +61,7 @@ public final class CellSummary {
     } catch (IOException e) {
       summary +=
           "The results are incomplete (%s). Each cell's are in its directory.\n".formatted(e);
-      kind = kind == RunOutcome.Kind.VALID ? RunOutcome.Kind.UNKNOWN : kind;
+      kind = kind.isPassing() ? RunOutcome.Kind.UNKNOWN : kind;
     }
     return new RunOutcome(kind, summary, listCompleteRecorders(run, report));
   }

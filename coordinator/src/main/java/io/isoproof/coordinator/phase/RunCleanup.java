@@ -38,7 +38,7 @@ record RunCleanup(RunContext context) {
     TestConfiguration.DatabaseSection database = context.getConfiguration().database();
     // 'isoproof heal' sweeps the nodes of an unsealed run.
     boolean leaveRunning = (usesFleet && outcome.lacksSealedHistory()) || database.leaveRunning();
-    boolean deleteData = outcome.kind() == RunOutcome.Kind.VALID && !leaveRunning;
+    boolean deleteData = outcome.kind().isPassing() && !leaveRunning;
     if (deleteData && !database.managesNodes()) {
       awaitStep("drop the run's tables", context.database().tearDownDatabase());
     }

@@ -83,7 +83,7 @@ record VerdictPhase(
 
   /** A cell's root detects the missing files itself. */
   private boolean isPassWithoutResults(CheckerMessage.CheckFinished check) {
-    return check.kind() == RunOutcome.Kind.VALID
+    return check.kind().isPassing()
         && !check.filesWritten()
         && !context.getConfiguration().database().belongsToCell();
   }

@@ -51,7 +51,8 @@ public record CellConfiguration(
         run.timeouts(),
         run.health(),
         run.maxLostCount(),
-        run.launch());
+        run.launch(),
+        run.knownAnomalies());
   }
 
   private WorkloadSection selectWorkload() {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param durability whether the run ends with the final sweep, which detects lost writes
  * @param sweepAllNodes whether the sweep reads every key on every node, not only the recent keys
- * @param failFast whether the first proven anomaly ends the workload
+ * @param failFast whether the first proven anomaly that is not known ends the workload
  * @param maxLostCount {@code fleet.max-lost}, or null for its default
  */
 public record TestConfiguration(
@@ -44,7 +44,8 @@ public record TestConfiguration(
     Timeouts timeouts,
     HealthSection health,
     @Nullable Integer maxLostCount,
-    RunLaunch launch) {
+    RunLaunch launch,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<KnownAnomaly> knownAnomalies) {
   public static final String CHECKER_NAME = "checker";
   public static final String COORDINATOR_NAME = "coordinator";
   static final String RECORDER_PREFIX = "r";
@@ -53,6 +54,7 @@ public record TestConfiguration(
   public TestConfiguration {
     health = requireNonNullElse(health, HealthSection.NONE); // Release 0.1.0 had no health checks.
     launch = requireNonNullElse(launch, RunLaunch.UNKNOWN);
+    knownAnomalies = requireNonNullElse(knownAnomalies, List.of());
   }
 
   /** Creates the configuration of a test file. */
@@ -86,7 +88,8 @@ public record TestConfiguration(
         timeouts,
         health,
         maxLostCount,
-        RunLaunch.UNKNOWN);
+        RunLaunch.UNKNOWN,
+        List.of());
   }
 
   /**
@@ -274,11 +277,15 @@ public record TestConfiguration(
   }
 
   public TestConfiguration withFaults(ScheduleOptions newFaults) {
-    return withSections(newFaults, timeouts, launch);
+    return withSections(newFaults, timeouts, launch, knownAnomalies);
   }
 
   public TestConfiguration withLaunch(RunLaunch newLaunch) {
-    return withSections(faults, timeouts, newLaunch);
+    return withSections(faults, timeouts, newLaunch, knownAnomalies);
+  }
+
+  public TestConfiguration withKnownAnomalies(List<KnownAnomaly> declarations) {
+    return withSections(faults, timeouts, launch, declarations);
   }
 
   public TestConfiguration withCheckTimeout(Duration checkTimeout) {
@@ -294,11 +301,15 @@ public record TestConfiguration(
             timeouts.sweep(),
             timeouts.reread(),
             checkTimeout),
-        launch);
+        launch,
+        knownAnomalies);
   }
 
   private TestConfiguration withSections(
-      ScheduleOptions newFaults, Timeouts newTimeouts, RunLaunch newLaunch) {
+      ScheduleOptions newFaults,
+      Timeouts newTimeouts,
+      RunLaunch newLaunch,
+      List<KnownAnomaly> declarations) {
     return new TestConfiguration(
         name,
         duration,
@@ -314,7 +325,8 @@ public record TestConfiguration(
         newTimeouts,
         health,
         maxLostCount,
-        newLaunch);
+        newLaunch,
+        declarations);
   }
 
   /** Returns how many of the machines that have nodes a run may lose, and still pass. */

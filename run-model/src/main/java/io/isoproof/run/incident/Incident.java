@@ -1,6 +1,8 @@
 package io.isoproof.run.incident;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.run.config.KnownAnomaly;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param fault null unless {@code kind} is FAULT. It is a correlation in time, which does not show
  *     a cause
  * @param proofs the paths of its examples, in the order of {@code anomalies}
+ * @param known whether the test's {@code known-anomalies} cover all of it
+ * @param declarations those that cover it if it is known, and otherwise those that would
  */
 public record Incident(
     @Nullable String cluster,
@@ -25,10 +29,16 @@ public record Incident(
     @Nullable Long endMillis,
     Kind kind,
     @Nullable Fault fault,
-    List<String> proofs) {
-  /** Lost writes, then other direct anomalies, then cycles. Among each, the largest is first. */
+    List<String> proofs,
+    boolean known,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<KnownAnomaly> declarations) {
+  /**
+   * Known incidents are last. Lost writes precede other direct anomalies, and those precede cycles.
+   * Among each, the largest is first.
+   */
   public static final Comparator<Incident> ORDER =
-      Comparator.comparingInt(Incident::computeTypeRank)
+      Comparator.comparing(Incident::known)
+          .thenComparingInt(Incident::computeTypeRank)
           .thenComparing(Comparator.comparingLong(Incident::countMostDirectAnomalies).reversed());
 
   /**
@@ -78,7 +88,8 @@ public record Incident(
   }
 
   public Incident withProofs(List<String> paths) {
-    return new Incident(cluster, anomalies, startMillis, endMillis, kind, fault, paths);
+    return new Incident(
+        cluster, anomalies, startMillis, endMillis, kind, fault, paths, known, declarations);
   }
 
   private int computeTypeRank() {

@@ -69,6 +69,8 @@ record IntervalGroup(
                     ? null
                     : disruption.endMillis() - originMillis,
                 firstType.classifyWrites(disruption)),
+        List.of(),
+        false,
         List.of());
   }
 

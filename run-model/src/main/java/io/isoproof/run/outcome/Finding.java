@@ -25,7 +25,7 @@ public record Finding(
     String text) {
   /** Orders findings by their outcomes' precedence. */
   public static final Comparator<Finding> PRECEDENCE =
-      Comparator.comparingInt(finding -> finding.getOutcome().getExitCode());
+      Comparator.comparing(Finding::getOutcome, RunOutcome.Kind.PRECEDENCE);
 
   /** Returns the outcome that it gives, unless another finding takes precedence. */
   public RunOutcome.Kind getOutcome() {

@@ -19,7 +19,8 @@ public enum FindingKind {
   UNRECOVERED_NODE(RunOutcome.Kind.UNKNOWN),
   UNFINISHED_CHECK(RunOutcome.Kind.UNKNOWN),
   STUCK_FAULT(RunOutcome.Kind.STUCK_FAULT),
-  FAILED_CHECK(RunOutcome.Kind.UNHEALTHY);
+  FAILED_CHECK(RunOutcome.Kind.UNHEALTHY),
+  KNOWN_ANOMALY(RunOutcome.Kind.KNOWN_ANOMALIES);
 
   private final RunOutcome.Kind outcome;
 

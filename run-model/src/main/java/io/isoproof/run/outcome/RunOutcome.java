@@ -25,14 +25,22 @@ public record RunOutcome(
     boolean unsealed) {
   private static final String UNKNOWN_PREFIX = "Verdict: unknown. ";
 
-  /** The outcomes that have an exit code of their own. */
+  /** The outcomes and their exit codes. */
   public enum Kind {
     VALID(0),
+    /** As valid, except for anomalies that the test declares as known. */
+    KNOWN_ANOMALIES(0),
     INVALID(1),
     UNKNOWN(2),
     STUCK_FAULT(3),
     UNHEALTHY(4),
     BAD_INPUT(254);
+
+    /** Orders kinds by their nonzero exit codes, followed by known anomalies and then valid. */
+    public static final Comparator<Kind> PRECEDENCE =
+        Comparator.comparing(Kind::isPassing)
+            .thenComparingInt(Kind::getExitCode)
+            .thenComparing(kind -> kind == VALID);
 
     private final int exitCode;
 
@@ -44,12 +52,14 @@ public record RunOutcome(
       return exitCode;
     }
 
-    /** Returns the one of {@code kinds} with the lowest nonzero exit code, or else valid. */
+    /** Returns whether the exit code is 0. */
+    public boolean isPassing() {
+      return exitCode == 0;
+    }
+
+    /** Returns the first of {@code kinds} in {@link #PRECEDENCE}, or else valid. */
     public static Kind selectDecisive(Stream<Kind> kinds) {
-      return kinds
-          .filter(kind -> kind != VALID)
-          .min(Comparator.comparingInt(Kind::getExitCode))
-          .orElse(VALID);
+      return kinds.min(PRECEDENCE).orElse(VALID);
     }
 
     /** Returns the kind that reports call {@code keyword}, such as {@code stuck-fault}. */
@@ -75,7 +85,7 @@ public record RunOutcome(
 
   /** Returns the exit code of the run. A pass whose results are not stored is an output error. */
   public int computeExitCode() {
-    return (kind == Kind.VALID && checkUnfinished ? Kind.BAD_INPUT : kind).getExitCode();
+    return (kind.isPassing() && checkUnfinished ? Kind.BAD_INPUT : kind).getExitCode();
   }
 
   /** Returns whether the seal or the check is left to {@code isoproof heal}. */

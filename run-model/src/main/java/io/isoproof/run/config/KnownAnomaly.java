@@ -1,0 +1,49 @@
+package io.isoproof.run.config;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.isoproof.proof.AnomalyType;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An element of {@code known-anomalies} in a test file.
+ *
+ * @param edgeKinds the sorted kinds of edge that a covered cycle must all have
+ * @param fault the kind of fault in whose incidents it is covered, or null for all incidents
+ * @param maxRate the highest count for each committed transaction of a cluster
+ */
+public record KnownAnomaly(
+    AnomalyType type,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> edgeKinds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fault,
+    double maxRate,
+    String issue) {
+  public KnownAnomaly {
+    edgeKinds = Objects.requireNonNullElse(edgeKinds, List.<String>of()).stream().sorted().toList();
+  }
+
+  /** Returns a phrase such as {@code G-single-item [rw, ww] at partition}. */
+  public String formatSubject() {
+    return type
+        + (edgeKinds.isEmpty() ? "" : " [" + String.join(", ", edgeKinds) + "]")
+        + (fault == null ? "" : " at " + fault);
+  }
+
+  /** Returns the line for a test file. {@code issue} must be a plain YAML scalar. */
+  public String formatYaml() {
+    return "- {type: %s,%s%s max-rate: %s, issue: %s}"
+        .formatted(
+            type,
+            edgeKinds.isEmpty() ? "" : " edge-kinds: [" + String.join(", ", edgeKinds) + "],",
+            fault == null ? "" : " fault: " + fault + ",",
+            formatRate(maxRate),
+            issue);
+  }
+
+  /** Returns {@code rate} without an exponent. */
+  public static String formatRate(double rate) {
+    return BigDecimal.valueOf(rate).stripTrailingZeros().toPlainString();
+  }
+}
