@@ -133,6 +133,18 @@ public interface DatabasePlugin {
   Database openDatabase(Cluster cluster);
 
   /**
+   * Returns the formatter of the statements in {@code isoproof explain}. Without one, the bundle
+   * has the transactions' operations in a neutral notation.
+   *
+   * @param cluster has only the options of scope {@code TEST}
+   * @param serverFacts what {@link Database#describeServer} returned in the run, if anything
+   */
+  default Optional<StatementFormatter> createStatementFormatter(
+      Cluster cluster, Map<String, String> serverFacts) {
+    return Optional.empty();
+  }
+
+  /**
    * Returns the launcher that agents use, or empty if the plugin only attaches to running nodes.
    */
   default Optional<NodeLauncher> createLauncher(Cluster cluster) {

@@ -20,6 +20,7 @@ import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
+import io.isoproof.api.StatementFormatter;
 import io.isoproof.api.Transaction;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.NodeProbe;
@@ -229,12 +230,22 @@ final class LoopbackCluster implements AutoCloseable {
     return read.getResult();
   }
 
-  /** Runs {@code sql} without the plugin, and returns the first column of its rows, if any. */
-  List<String> executeSql(int nodeIndex, String sql) throws SQLException {
+  StatementFormatter createStatementFormatter() throws Exception {
+    return plugin
+        .createStatementFormatter(createCluster("test"), getDatabase().describeServer())
+        .orElseThrow();
+  }
+
+  Connection openSqlConnection(int nodeIndex) throws SQLException {
     String url =
         "jdbc:%s://%s/isoproof".formatted(plugin.getName(), getNode(nodeIndex).formatAddress());
+    return DriverManager.getConnection(url, "isoproof", getPassword());
+  }
+
+  /** Runs {@code sql} without the plugin, and returns the first column of its rows, if any. */
+  List<String> executeSql(int nodeIndex, String sql) throws SQLException {
     List<String> values = new ArrayList<>();
-    try (Connection connection = DriverManager.getConnection(url, "isoproof", getPassword());
+    try (Connection connection = openSqlConnection(nodeIndex);
         Statement statement = connection.createStatement()) {
       if (statement.execute(sql)) {
         for (ResultSet rows = statement.getResultSet(); rows.next(); ) {

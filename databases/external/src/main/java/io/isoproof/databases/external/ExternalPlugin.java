@@ -8,6 +8,7 @@ import io.isoproof.api.NodeFaultType;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.ReadPattern;
+import io.isoproof.api.StatementFormatter;
 import io.isoproof.databases.common.CommonOptions;
 import java.time.Duration;
 import java.util.List;
@@ -158,6 +159,13 @@ public final class ExternalPlugin implements DatabasePlugin {
     getStopTimeout(cluster.options());
     getVoterGroups(cluster);
     return new ExternalDatabase(cluster);
+  }
+
+  @Override
+  public Optional<StatementFormatter> createStatementFormatter(
+      Cluster cluster, Map<String, String> serverFacts) {
+    return Optional.of(
+        new RequestFormatter(new OperationCodec(ProgramFeatures.parseOptions(cluster.options()))));
   }
 
   @Override

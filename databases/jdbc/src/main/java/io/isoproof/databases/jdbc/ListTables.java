@@ -43,9 +43,18 @@ final class ListTables {
     return dialect.listCreateStatements(mainTable.name, indexTable.name);
   }
 
-  /** The parameters are the key, the element's text and, in the index table, the bucket. */
-  String getAppend(long key) {
-    return findTable(key).append;
+  /** {@code suffix} is as in {@link ServerProfile#appendSuffix}. */
+  BoundStatement bindAppend(long key, long value, String suffix) {
+    String element = Long.toString(value);
+    return new BoundStatement(
+        findTable(key).append + suffix,
+        IndexTable.containsKey(key)
+            ? List.of(key, element, IndexTable.findBucket(key))
+            : List.of(key, element));
+  }
+
+  BoundStatement bindRead(long key) {
+    return new BoundStatement(getSelectPrefix(key) + "id IN (?)", List.of(key));
   }
 
   /** Returns a statement that lacks only its condition on the primary key {@code id}. */
@@ -53,11 +62,13 @@ final class ListTables {
     return findTable(key).selectPrefix;
   }
 
-  /** The parameters are the first and the last key, or the bucket. */
-  String formatQuery(Query query) {
+  BoundStatement bindQuery(Query query) {
     return switch (query.getPattern()) {
-      case KEY_RANGE -> getSelectPrefix(query.getFirstKey()) + "id BETWEEN ? AND ?";
-      case SECONDARY_INDEX -> indexSelect;
+      case KEY_RANGE ->
+          new BoundStatement(
+              getSelectPrefix(query.getFirstKey()) + "id BETWEEN ? AND ?",
+              List.of(query.getFirstKey(), query.getLastKey()));
+      case SECONDARY_INDEX -> new BoundStatement(indexSelect, List.of(query.getBucket()));
     };
   }
 

@@ -63,12 +63,7 @@ public final class SqlDatabase implements Database {
     nodes = cluster.nodes();
     writableNodes = routing == Routing.FIRST_NODE ? List.of(nodes.getFirst()) : nodes;
     tables = new ListTables(cluster, dialect);
-    lockClause =
-        switch (cluster.getOption(SqlOptions.READ_LOCKS)) {
-          case "share" -> dialect.getShareLockClause();
-          case "update" -> "FOR UPDATE";
-          default -> "";
-        };
+    lockClause = SqlOptions.selectLockClause(cluster, dialect);
     attached = CommonOptions.isAttached(cluster);
     primarySelector = new PrimarySelector(writableNodes.size(), this::inspectNodes);
   }

@@ -29,6 +29,15 @@ public final class SqlOptions {
         READ_LOCKS, "The locks that half of the reads take", "none", "share", "update");
   }
 
+  /** Returns the clause that makes a read a locking one, or "" if the option asks for no locks. */
+  static String selectLockClause(Cluster cluster, SqlDialect dialect) {
+    return switch (cluster.getOption(READ_LOCKS)) {
+      case "share" -> dialect.getShareLockClause();
+      case "update" -> "FOR UPDATE";
+      default -> "";
+    };
+  }
+
   /** Returns the URL of {@code node}, for the driver of {@code subprotocol}. */
   public static String formatUrl(String subprotocol, Node node, Cluster cluster) {
     return "jdbc:%s://%s/%s?%s"

@@ -1,6 +1,5 @@
 package io.isoproof.databases.jdbc;
 
-import io.isoproof.api.IndexTable;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Query;
 import io.isoproof.api.Transaction;
@@ -31,13 +30,9 @@ record SqlStatements(
     implements ListStatements<SQLException> {
   @Override
   public void appendElement(long key, long value) throws SQLException {
-    try (PreparedStatement statement =
-        connection.prepareStatement(tables.getAppend(key) + appendSuffix)) {
-      statement.setLong(1, key);
-      statement.setString(2, Long.toString(value));
-      if (IndexTable.containsKey(key)) {
-        statement.setLong(3, IndexTable.findBucket(key));
-      }
+    BoundStatement append = tables.bindAppend(key, value, appendSuffix);
+    try (PreparedStatement statement = connection.prepareStatement(append.sql())) {
+      append.setParameters(statement);
       if (statement.execute()) {
         try (ResultSet row = statement.getResultSet()) {
           if (row.next()) {
@@ -50,28 +45,19 @@ record SqlStatements(
 
   @Override
   public void readList(MicroOperation.Read read) throws SQLException {
-    String sql = tables.getSelectPrefix(read.key()) + "id IN (?)";
-    StoredRow.setResults(read, selectRows(sql, new long[] {read.key()}), ListText::parseElement);
+    StoredRow.setResults(read, selectRows(tables.bindRead(read.key())), ListText::parseElement);
   }
 
   @Override
   public void executeQuery(Query query) throws SQLException {
-    long[] parameters =
-        switch (query.getPattern()) {
-          case KEY_RANGE -> new long[] {query.getFirstKey(), query.getLastKey()};
-          case SECONDARY_INDEX -> new long[] {query.getBucket()};
-        };
-    StoredRow.setResults(
-        query, selectRows(tables.formatQuery(query), parameters), ListText::parseElement);
+    StoredRow.setResults(query, selectRows(tables.bindQuery(query)), ListText::parseElement);
   }
 
-  private List<StoredRow> selectRows(String sql, long[] parameters) throws SQLException {
+  private List<StoredRow> selectRows(BoundStatement select) throws SQLException {
     boolean isLocking = !lockClause.isEmpty() && ThreadLocalRandom.current().nextBoolean();
     try (PreparedStatement statement =
-        connection.prepareStatement(isLocking ? sql + " " + lockClause : sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setLong(index + 1, parameters[index]);
-      }
+        connection.prepareStatement(isLocking ? select.sql() + " " + lockClause : select.sql())) {
+      select.setParameters(statement);
       List<StoredRow> storedRows = new ArrayList<>();
       try (ResultSet rows = statement.executeQuery()) {
         while (rows.next()) {

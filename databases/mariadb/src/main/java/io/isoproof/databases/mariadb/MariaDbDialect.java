@@ -94,16 +94,41 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
               'tx_read_only', 'transaction_read_only', 'wsrep_on', 'wsrep_sync_wait',
               'innodb_snapshot_isolation', 'innodb_lock_wait_timeout', 'idle_transaction_timeout')
             """);
-    // These servers have no variables of transaction scope. Their proxies track session variables.
-    List<String> beginStatements = new ArrayList<>();
-    List<String> assignments = listAssignments(variables.keySet(), timeout);
     boolean isReplica =
         READ_ONLY_VARIABLES.stream()
             .anyMatch(name -> !variables.getOrDefault(name, "OFF").matches("OFF|0"));
+    List<String> beginStatements = listBeginStatements(variables.keySet(), isReplica, timeout);
+    return createProfile(
+        isReplica ? WriteAccess.NONE : inspectWritableServer(statement, variables),
+        beginStatements);
+  }
+
+  /** Returns the profile of a primary of MariaDB or MySQL, as {@code version} names it. */
+  ServerProfile createTypicalProfile(String version, Duration timeout) {
+    Set<String> variables =
+        version.contains("MariaDB")
+            ? Set.of(
+                "tx_read_only",
+                "wsrep_sync_wait",
+                "innodb_snapshot_isolation",
+                "innodb_lock_wait_timeout",
+                "idle_transaction_timeout")
+            : Set.of("transaction_read_only", "wsrep_sync_wait", "innodb_lock_wait_timeout");
+    return createProfile(
+        WriteAccess.PRIMARY, listBeginStatements(variables, /* isReplica= */ false, timeout));
+  }
+
+  /**
+   * These servers have no variables of transaction scope. Their proxies track session variables.
+   */
+  private List<String> listBeginStatements(
+      Set<String> variables, boolean isReplica, Duration timeout) {
+    List<String> beginStatements = new ArrayList<>();
+    List<String> assignments = listAssignments(variables, timeout);
     if (!isReplica && cluster.nodes().size() > 1) {
       // A demoted primary's read_only does not stop a privileged account, but this does.
       assignments.add(
-          (variables.containsKey("tx_read_only") ? "tx_read_only" : "transaction_read_only")
+          (variables.contains("tx_read_only") ? "tx_read_only" : "transaction_read_only")
               + " = (CAST(@@global.read_only AS CHAR) NOT IN ('0', 'OFF'))");
     }
     if (!assignments.isEmpty()) {
@@ -112,13 +137,13 @@ record MariaDbDialect(Cluster cluster) implements SqlDialect {
     beginStatements.add(
         "SET SESSION TRANSACTION ISOLATION LEVEL " + SqlOptions.formatIsolationLevel(cluster));
     beginStatements.add("START TRANSACTION");
+    return beginStatements;
+  }
+
+  private static ServerProfile createProfile(WriteAccess access, List<String> beginStatements) {
     // No reply to COMMIT proves an abort. InnoDB alone reports conflicts before the commit, and
     // Galera can answer ER_LOCK_DEADLOCK for a transaction that it has replicated.
-    return new ServerProfile(
-        isReplica ? WriteAccess.NONE : inspectWritableServer(statement, variables),
-        beginStatements,
-        Set.of(),
-        "");
+    return new ServerProfile(access, beginStatements, Set.of(), "");
   }
 
   /** MySQL lacks {@code Slaves_running}, and does not show an ordinary user that it replicates. */

@@ -6,10 +6,12 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.ReadPattern;
+import io.isoproof.api.StatementFormatter;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.Installation;
 import io.isoproof.databases.jdbc.SqlDatabase;
 import io.isoproof.databases.jdbc.SqlOptions;
+import io.isoproof.databases.jdbc.SqlStatementFormatter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +133,19 @@ public final class MariaDbPlugin implements DatabasePlugin {
         cluster.getOption(CONNECT_TO).equals("all")
             ? SqlDatabase.Routing.PRIMARIES
             : SqlDatabase.Routing.FIRST_NODE);
+  }
+
+  @Override
+  public Optional<StatementFormatter> createStatementFormatter(
+      Cluster cluster, Map<String, String> serverFacts) {
+    MariaDbDialect dialect = new MariaDbDialect(cluster);
+    String version = serverFacts.getOrDefault(CommonOptions.VERSION, "MariaDB");
+    return Optional.of(
+        new SqlStatementFormatter(
+            cluster,
+            dialect,
+            List.of(),
+            timeout -> dialect.createTypicalProfile(version, timeout)));
   }
 
   @Override

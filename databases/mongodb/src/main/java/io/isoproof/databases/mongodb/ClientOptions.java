@@ -6,6 +6,7 @@ import com.mongodb.ReadPreference;
 import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
 import io.isoproof.api.Cluster;
+import io.isoproof.api.Transaction;
 import io.isoproof.databases.common.CommonOptions;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,11 @@ record ClientOptions(
     return text.equals("majority")
         ? WriteConcern.MAJORITY
         : new WriteConcern(Integer.parseInt(text));
+  }
+
+  /** Returns whether {@code transaction} runs on a secondary, which runs no transactions. */
+  boolean usesSnapshotSession(Transaction transaction) {
+    return readFromReplicas && transaction.isReadOnly();
   }
 
   /** Returns options under which all attempts to commit take at most {@code timeout} together. */

@@ -20,6 +20,7 @@ import org.bson.conversions.Bson;
 record ListCollections(MongoCollection<Document> main, MongoCollection<Document> indexed) {
   static final String ELEMENTS_FIELD = "elements";
   static final String BUCKET_FIELD = "bucket";
+  static final Bson SHARD_KEY = Indexes.hashed("_id");
   static final Bson INDEX_KEYS = Indexes.ascending(BUCKET_FIELD, ELEMENTS_FIELD, "_id");
 
   /** The collections inherit the concerns and the read preference of {@code database}. */

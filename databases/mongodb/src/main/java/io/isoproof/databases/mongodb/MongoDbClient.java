@@ -83,7 +83,7 @@ final class MongoDbClient implements Client {
   private void routeTransaction(Transaction transaction) throws InterruptedException {
     TransactionBody body =
         session -> new SessionStatements(session, collections).executeOperations(transaction);
-    if (options.readFromReplicas() && transaction.isReadOnly()) {
+    if (options.usesSnapshotSession(transaction)) {
       // Secondaries run no transactions. A snapshot session reads at one timestamp instead.
       try (ClientSession session = client.startSession(SNAPSHOT_SESSION)) {
         body.run(session);

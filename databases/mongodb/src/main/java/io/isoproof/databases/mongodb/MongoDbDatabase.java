@@ -190,7 +190,7 @@ final class MongoDbDatabase implements Database {
         admin.runCommand(new Document("enableSharding", databaseName));
         admin.runCommand(
             new Document("shardCollection", collection.getNamespace().getFullName())
-                .append("key", new Document("_id", "hashed")));
+                .append("key", ListCollections.SHARD_KEY.toBsonDocument()));
       } else {
         createCollection(collection.getNamespace().getCollectionName());
       }

@@ -8,6 +8,7 @@ import io.isoproof.api.NodeFaultType;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.ReadPattern;
+import io.isoproof.api.StatementFormatter;
 import io.isoproof.databases.common.CommonOptions;
 import java.time.Duration;
 import java.util.List;
@@ -95,6 +96,12 @@ public final class MongoDbPlugin implements DatabasePlugin {
   @Override
   public Database openDatabase(Cluster cluster) {
     return new MongoDbDatabase(cluster);
+  }
+
+  @Override
+  public Optional<StatementFormatter> createStatementFormatter(
+      Cluster cluster, Map<String, String> serverFacts) {
+    return Optional.of(new ShellStatementFormatter(cluster));
   }
 
   @Override

@@ -12,6 +12,7 @@ import com.mongodb.client.model.Updates;
 import io.isoproof.api.IndexTable;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Query;
+import io.isoproof.api.ReadPattern;
 import io.isoproof.databases.common.ListStatements;
 import io.isoproof.databases.common.ListText;
 import io.isoproof.databases.common.StoredRow;
@@ -19,20 +20,36 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.bson.Document;
+import org.bson.conversions.Bson;
 
 /** The statements of one session. Owned by its thread. */
 record SessionStatements(ClientSession session, ListCollections collections)
     implements ListStatements<RuntimeException> {
+  static final Bson INDEX_PROJECTION = Projections.include(ELEMENTS_FIELD);
   private static final UpdateOptions UPSERT = new UpdateOptions().upsert(true);
 
   @Override
   public void appendElement(long key, long value) {
-    if (!IndexTable.containsKey(key)) {
+    if (IndexTable.containsKey(key)) {
       collections
-          .main()
-          .updateOne(session, Filters.eq(key), Updates.push(ELEMENTS_FIELD, value), UPSERT);
-      return;
+          .indexed()
+          .updateOne(
+              session, createKeyFilter(key), List.of(createConcatenation(key, value)), UPSERT);
+    } else {
+      collections.main().updateOne(session, createKeyFilter(key), createPush(value), UPSERT);
     }
+  }
+
+  static Bson createKeyFilter(long key) {
+    return Filters.eq(key);
+  }
+
+  static Bson createPush(long value) {
+    return Updates.push(ELEMENTS_FIELD, value);
+  }
+
+  /** Returns the one stage of the pipeline that appends to a list of the index table. */
+  static Bson createConcatenation(long key, long value) {
     // $concat gives null for a missing field.
     Document concatenation = new Document("$concat", List.of("$" + ELEMENTS_FIELD, "," + value));
     Document fields =
@@ -40,9 +57,7 @@ record SessionStatements(ClientSession session, ListCollections collections)
             .append(
                 ELEMENTS_FIELD,
                 new Document("$ifNull", List.of(concatenation, Long.toString(value))));
-    collections
-        .indexed()
-        .updateOne(session, Filters.eq(key), List.of(new Document("$set", fields)), UPSERT);
+    return new Document("$set", fields);
   }
 
   @Override
@@ -50,27 +65,29 @@ record SessionStatements(ClientSession session, ListCollections collections)
     long key = read.key();
     StoredRow.setResults(
         read,
-        fetchRows(collections.findCollection(key).find(session, Filters.eq(key)), List.of(read)),
+        fetchRows(
+            collections.findCollection(key).find(session, createKeyFilter(key)), List.of(read)),
         selectParser(key));
   }
 
   @Override
   public void executeQuery(Query query) {
     long firstKey = query.getFirstKey();
-    FindIterable<Document> documents = collections.findCollection(firstKey).find(session);
     FindIterable<Document> matches =
-        switch (query.getPattern()) {
-          case KEY_RANGE ->
-              documents.filter(
-                  Filters.and(
-                      Filters.gte("_id", firstKey), Filters.lte("_id", query.getLastKey())));
-          case SECONDARY_INDEX ->
-              documents
-                  .filter(Filters.eq(BUCKET_FIELD, query.getBucket()))
-                  .projection(Projections.include(ELEMENTS_FIELD))
-                  .hint(ListCollections.INDEX_KEYS);
-        };
+        collections.findCollection(firstKey).find(session, createQueryFilter(query));
+    if (query.getPattern() == ReadPattern.SECONDARY_INDEX) {
+      matches = matches.projection(INDEX_PROJECTION).hint(ListCollections.INDEX_KEYS);
+    }
     StoredRow.setResults(query, fetchRows(matches, query.getReads()), selectParser(firstKey));
+  }
+
+  static Bson createQueryFilter(Query query) {
+    return switch (query.getPattern()) {
+      case KEY_RANGE ->
+          Filters.and(
+              Filters.gte("_id", query.getFirstKey()), Filters.lte("_id", query.getLastKey()));
+      case SECONDARY_INDEX -> Filters.eq(BUCKET_FIELD, query.getBucket());
+    };
   }
 
   /** Sets no limit, which would hide a second document with the same key. */

@@ -83,13 +83,17 @@ record PostgreSqlDialect(Cluster cluster) implements SqlDialect {
   }
 
   ServerProfile createProfile(String version, boolean replica, Duration timeout) {
+    return createProfile(POSTGRESQL_VERSION.matcher(version).matches(), replica, timeout);
+  }
+
+  ServerProfile createProfile(boolean isPostgreSql, boolean replica, Duration timeout) {
     WriteAccess access = replica ? WriteAccess.NONE : WriteAccess.PRIMARY;
     String level = SqlOptions.formatIsolationLevel(cluster);
     // A replica refuses SERIALIZABLE. At that level, it gets only the pinned reads of the sweep.
     String setIsolation =
         "SET TRANSACTION ISOLATION LEVEL "
             + (replica && level.equals("SERIALIZABLE") ? "REPEATABLE READ" : level);
-    if (!POSTGRESQL_VERSION.matcher(version).matches()) {
+    if (!isPostgreSql) {
       // Another server may lack PostgreSQL's settings, and may commit despite any error.
       return new ServerProfile(access, List.of(setIsolation), Set.of(), "");
     }

@@ -6,10 +6,12 @@ import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.ReadPattern;
+import io.isoproof.api.StatementFormatter;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.Installation;
 import io.isoproof.databases.jdbc.SqlDatabase;
 import io.isoproof.databases.jdbc.SqlOptions;
+import io.isoproof.databases.jdbc.SqlStatementFormatter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +98,19 @@ public final class PostgreSqlPlugin implements DatabasePlugin {
         cluster,
         new PostgreSqlDialect(cluster),
         readFromReplicas ? SqlDatabase.Routing.SPLIT_READS : SqlDatabase.Routing.PRIMARIES);
+  }
+
+  @Override
+  public Optional<StatementFormatter> createStatementFormatter(
+      Cluster cluster, Map<String, String> serverFacts) {
+    PostgreSqlDialect dialect = new PostgreSqlDialect(cluster);
+    return Optional.of(
+        new SqlStatementFormatter(
+            cluster,
+            dialect,
+            List.of("BEGIN"),
+            timeout ->
+                dialect.createProfile(/* isPostgreSql= */ true, /* replica= */ false, timeout)));
   }
 
   @Override

@@ -7,9 +7,11 @@ import io.isoproof.api.NodeFaultType;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.ReadPattern;
+import io.isoproof.api.StatementFormatter;
 import io.isoproof.databases.reference.client.ReferenceDatabase;
 import io.isoproof.databases.reference.client.StepDownFault;
 import io.isoproof.databases.reference.protocol.Port;
+import io.isoproof.databases.reference.protocol.StepFormatter;
 import io.isoproof.databases.reference.server.ReferenceLauncher;
 import io.isoproof.databases.reference.server.StoreOptions;
 import java.util.List;
@@ -58,6 +60,12 @@ public final class ReferencePlugin implements DatabasePlugin {
   public Database openDatabase(Cluster cluster) {
     var _ = StoreOptions.parseOptions(cluster.options());
     return new ReferenceDatabase(cluster);
+  }
+
+  @Override
+  public Optional<StatementFormatter> createStatementFormatter(
+      Cluster cluster, Map<String, String> serverFacts) {
+    return Optional.of(new StepFormatter());
   }
 
   @Override
