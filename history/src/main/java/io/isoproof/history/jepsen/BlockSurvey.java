@@ -3,6 +3,8 @@ package io.isoproof.history.jepsen;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.select.KeyScan;
+import io.isoproof.history.select.ParallelBlockReader;
 import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -60,21 +62,7 @@ final class BlockSurvey {
 
   /** Returns those of {@code blockIndexes} with a key that passes the thread-safe {@code test}. */
   BitSet selectBlocksWithKey(IntStream blockIndexes, LongPredicate test) {
-    BitSet selected = new BitSet();
-    new ParallelBlockReader(history::readKeys, threadCount)
-        .mapBlocks(blockIndexes, (index, block) -> hasKey(block, test) ? index : -1)
-        .filter(index -> index >= 0)
-        .forEach(selected::set);
-    return selected;
-  }
-
-  private static boolean hasKey(TransactionBlock block, LongPredicate test) {
-    for (int index = 0; index < block.getKeyCount(); index++) {
-      if (test.test(block.getKeys()[index])) {
-        return true;
-      }
-    }
-    return false;
+    return new KeyScan(history, threadCount).selectBlocks(blockIndexes, test);
   }
 
   private static BlockSummary summarizeBlock(TransactionBlock block) {

@@ -2,6 +2,7 @@ package io.isoproof.history.jepsen;
 
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
+import io.isoproof.history.select.ParallelBlockReader;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -6,6 +6,7 @@ import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.jepsen.OperationFormatter.Marker;
+import io.isoproof.history.select.ParallelBlockReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;

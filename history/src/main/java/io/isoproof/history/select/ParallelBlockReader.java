@@ -1,4 +1,4 @@
-package io.isoproof.history.jepsen;
+package io.isoproof.history.select;
 
 import io.isoproof.history.TransactionBlock;
 import java.util.Objects;
@@ -11,13 +11,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Decodes blocks a bounded distance ahead of their consumer. Safe for concurrent use. */
-final class ParallelBlockReader {
+public final class ParallelBlockReader {
   private final BiConsumer<Integer, TransactionBlock> decoder;
   private final int parallelism;
   private final Queue<TransactionBlock> idleBlocks = new ConcurrentLinkedQueue<>();
 
   /** {@code decoder} is one of the read methods of a history. */
-  ParallelBlockReader(BiConsumer<Integer, TransactionBlock> decoder, int parallelism) {
+  public ParallelBlockReader(BiConsumer<Integer, TransactionBlock> decoder, int parallelism) {
     this.decoder = decoder;
     this.parallelism = parallelism;
   }
@@ -26,7 +26,8 @@ final class ParallelBlockReader {
    * Returns the results of {@code mapper} in the order of {@code blockIndexes}. It receives an
    * index and that block, and must not keep the block.
    */
-  <T> Stream<T> mapBlocks(IntStream blockIndexes, BiFunction<Integer, TransactionBlock, T> mapper) {
+  public <T> Stream<T> mapBlocks(
+      IntStream blockIndexes, BiFunction<Integer, TransactionBlock, T> mapper) {
     return blockIndexes
         .boxed()
         .gather(Gatherers.mapConcurrent(parallelism, blockIndex -> mapBlock(blockIndex, mapper)));
