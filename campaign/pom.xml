@@ -14,5 +14,12 @@
       <groupId>io.isoproof</groupId>
       <artifactId>isoproof-report</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-run-model</artifactId>
+      <type>test-jar</type>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

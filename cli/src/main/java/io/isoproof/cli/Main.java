@@ -29,6 +29,8 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           RunCommand.class,
+          CampaignCommand.class,
+          CompareCommand.class,
           CheckCommand.class,
           VerifyCommand.class,
           ReportCommand.class,
@@ -46,6 +48,7 @@ public final class Main {
           CompletionCommand.class,
           WorkerCommand.class,
           CoordinatorCommand.class,
+          ChildCommand.class,
           FollowCommand.class);
 
   /** Reads the version from the jar's manifest. */

@@ -6,6 +6,7 @@ import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.api.support.ErrorMessages;
+import io.isoproof.campaign.CampaignDirectory;
 import io.isoproof.coordinator.launch.RunRetention;
 import io.isoproof.coordinator.launch.RunSupervisor;
 import io.isoproof.coordinator.launch.SupervisorProcess;
@@ -96,6 +97,9 @@ final class RunLauncher {
 
   /** Returns whether it may have deleted runs. The run has its outcome, so a failure is printed. */
   private static boolean applyRetention(RunFiles files) {
+    if (CampaignDirectory.holdsCampaign(files.directory().resolve(".."))) {
+      return false; // The campaign deletes passing runs first.
+    }
     try {
       return new RunRetention(files, System.err::println).deleteExpiredRuns();
     } catch (IOException | UncheckedIOException e) {

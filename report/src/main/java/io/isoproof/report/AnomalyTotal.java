@@ -144,7 +144,7 @@ public record AnomalyTotal(AnomalyType type, long count, boolean exact, List<Gro
   }
 
   /** Returns a phrase such as {@code 4,413 appends} or {@code at least 1 cycle}. */
-  static String formatAmount(AnomalyType type, long count, boolean exact) {
+  public static String formatAmount(AnomalyType type, long count, boolean exact) {
     return (exact ? "" : "at least ")
         + formatCount(count)
         + " "

@@ -26,6 +26,11 @@ public final class Formats {
     return String.format(Locale.ROOT, "%,d", count);
   }
 
+  /** Returns a phrase such as {@code 1 run} or {@code 1,200 runs}. */
+  public static String formatAmount(long count, String noun) {
+    return formatCount(count) + " " + noun + (count == 1 ? "" : "s");
+  }
+
   static String joinNames(Collection<?> values) {
     return values.stream().map(Object::toString).collect(Collectors.joining(", "));
   }
@@ -46,7 +51,7 @@ public final class Formats {
   }
 
   /** Replaces the characters that would control a terminal or that XML forbids. */
-  static String replaceUnprintable(String text) {
+  public static String replaceUnprintable(String text) {
     return UNPRINTABLE.matcher(text).replaceAll("\uFFFD");
   }
 

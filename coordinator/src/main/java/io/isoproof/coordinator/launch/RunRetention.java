@@ -77,8 +77,10 @@ public record RunRetention(RunFiles successor, Consumer<String> messageSink) {
         && !run.needsHeal();
   }
 
-  /** On a fleet, the successor has stopped the nodes that {@code run} left running. */
-  private static boolean needsHeal(RunFiles run) throws IOException {
+  /**
+   * Returns whether {@code run} has left faults or nodes. On a fleet, the next run stops the nodes.
+   */
+  public static boolean needsHeal(RunFiles run) throws IOException {
     if (!run.readManifest().usesFleet()) {
       return AgentCleanup.hasLeftovers(run.directory());
     }

@@ -1,0 +1,74 @@
+package io.isoproof.campaign;
+
+import io.isoproof.campaign.run.RunResult;
+import io.isoproof.campaign.run.Runner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Applies a test's {@code recording.keep-runs} to its runs in all campaigns of a directory. */
+record CampaignRetention(CampaignDirectory directory, Runner runner, Consumer<String> messageSink) {
+  private record StoredRun(int campaignIndex, CampaignRun run, RunResult result) {
+    boolean hasFailed() {
+      return run.counts() && !result.passes();
+    }
+
+    /** A run without anomalies goes before one with known ones, and a proof goes last. */
+    int computeRank() {
+      if (run.superseded()) {
+        return 0;
+      }
+      return (result.passes() ? 1 : 3) + (result.anomalies().isEmpty() ? 0 : 1);
+    }
+  }
+
+  /**
+   * Deletes the directories beyond {@code retainedCount}, and updates {@code campaigns}. Passing
+   * runs go first, and among equal ones the oldest. A run of the last campaign that does not pass
+   * is never deleted.
+   */
+  void deleteExpiredRuns(List<CampaignState> campaigns, TestIdentity test, int retainedCount)
+      throws IOException {
+    List<StoredRun> runs = listStoredRuns(campaigns, test);
+    runs.sort(Comparator.comparingInt(StoredRun::computeRank));
+    for (StoredRun stored :
+        runs.stream()
+            .filter(run -> run.campaignIndex < campaigns.size() - 1 || !run.hasFailed())
+            .limit(Math.max(0, runs.size() - retainedCount))
+            .toList()) {
+      CampaignState campaign = campaigns.get(stored.campaignIndex);
+      if (tryDeleteRun(directory.resolveRun(campaign, stored.run.name()))) {
+        campaigns.set(stored.campaignIndex, campaign.withRun(stored.run.markDeleted()));
+        directory.writeCampaign(campaigns.get(stored.campaignIndex));
+      }
+    }
+  }
+
+  private boolean tryDeleteRun(Path run) {
+    try {
+      if (runner.deleteRun(run)) {
+        return true;
+      }
+      messageSink.accept("keep-runs keeps %1$s. Run 'isoproof heal %1$s'.".formatted(run));
+    } catch (IOException e) {
+      messageSink.accept("cannot apply keep-runs to " + run + ": " + e);
+    }
+    return false;
+  }
+
+  private static List<StoredRun> listStoredRuns(List<CampaignState> campaigns, TestIdentity test) {
+    List<StoredRun> runs = new ArrayList<>();
+    for (int index = 0; index < campaigns.size(); index++) {
+      int testIndex = campaigns.get(index).tests().indexOf(test);
+      for (CampaignRun run : campaigns.get(index).runs()) {
+        if (run.testIndex() == testIndex && run.result() != null && !run.deleted()) {
+          runs.add(new StoredRun(index, run, run.result()));
+        }
+      }
+    }
+    return runs;
+  }
+}
