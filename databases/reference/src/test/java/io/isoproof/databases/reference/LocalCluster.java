@@ -138,6 +138,13 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Waits until every started node is a member, and no longer asks to be one. */
+  void awaitJoins() throws Exception {
+    for (Node node : processes.keySet()) {
+      waitUntil(() -> hasLoggedSinceStart(node, "confirmed this node's membership"));
+    }
+  }
+
   private boolean hasLoggedSinceStart(Node node, String text) throws IOException {
     String log = Files.readString(getLogFile(node));
     return log.lastIndexOf(text) > log.lastIndexOf(START_LINE);

@@ -3,6 +3,10 @@ package io.isoproof.databases.reference.peer;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Collection;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -21,6 +25,26 @@ record PeerStatus(
         input.readLong(),
         input.readLong(),
         TermIndex.valueOf(input.readLong(), input.readLong()));
+  }
+
+  /**
+   * Returns what a recovering peer may rely on, given this node's latest {@code configuration}. A
+   * majority of all nodes need not intersect one of fewer members, so the node counts as caught up
+   * only if all are members. A node that is no member yet cannot be elected, and no commit depends
+   * on it, so its log is no bound.
+   */
+  PeerStatus restrictTo(RaftConfiguration configuration, RaftPeerId nodeId, int nodeCount) {
+    Collection<RaftPeer> previousPeers = configuration.getPreviousPeers();
+    Collection<RaftPeer> members =
+        previousPeers.isEmpty() ? configuration.getCurrentPeers() : previousPeers;
+    return new PeerStatus(
+        caughtUp && previousPeers.isEmpty() && members.size() == nodeCount,
+        leader,
+        term,
+        proposedTerm,
+        members.stream().map(RaftPeer::getId).anyMatch(nodeId::equals)
+            ? lastEntry
+            : RecoveryBounds.NO_ENTRY);
   }
 
   void writeTo(DataOutputStream output) throws IOException {

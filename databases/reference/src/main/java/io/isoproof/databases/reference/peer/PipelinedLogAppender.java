@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -100,6 +101,7 @@ final class PipelinedLogAppender extends LogAppenderBase {
                 token,
                 SocketRpc.REPLY_TIMEOUT);
         findCommonEntry(connection);
+        getFollower().setAttemptedToInstallSnapshot(); // Ratis requires it of a joining node.
         streamEntries(connection);
       } catch (IOException e) {
         LOGGER.debug("Cannot send to {}", getFollowerId(), e);
@@ -222,7 +224,20 @@ final class PipelinedLogAppender extends LogAppenderBase {
     if (!isRunning() || getServer().getInfo().getCurrentTerm() != leaderTerm) {
       throw new IOException("This node no longer leads term " + leaderTerm);
     }
+    if (isFollowerLeaving()) {
+      throw new IOException(getFollowerId() + " is being removed");
+    }
     connection.sendRequest(type, request);
+  }
+
+  /**
+   * A node that restarts with the entry of its removal neither votes nor runs for election. It must
+   * therefore never have the longest log, which the recovering members would wait for.
+   */
+  private boolean isFollowerLeaving() {
+    RaftConfiguration configuration = getServer().getRaftConf();
+    return configuration.getPreviousPeers().contains(getFollower().getPeer())
+        && !configuration.getCurrentPeers().contains(getFollower().getPeer());
   }
 
   private void receiveAcknowledgements(PeerConnection connection, Semaphore window) {

@@ -1,6 +1,7 @@
 package io.isoproof.databases.reference.peer;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 public final class RecoveryGuard {
   private final BoundsFile boundsFile;
   private volatile boolean caughtUp;
+  private volatile long candidacyStartNanos = System.nanoTime();
 
   public RecoveryGuard(BoundsFile boundsFile) {
     this.boundsFile = boundsFile;
@@ -29,6 +31,19 @@ public final class RecoveryGuard {
   /** Returns whether this node's log has reached its bounds, at the last {@link #getStatus}. */
   public boolean isCaughtUp() {
     return caughtUp;
+  }
+
+  /** Keeps this node from asking for votes, so that another wins the next election. */
+  public void suspendCandidacy(Duration duration) {
+    candidacyStartNanos = System.nanoTime() + duration.toNanos();
+  }
+
+  /** Throws unless this node may send {@code request}. A candidate counts its own vote. */
+  void checkOwnCandidacy(RequestVoteRequestProto request) throws IOException {
+    if (System.nanoTime() - candidacyStartNanos < 0) {
+      throw new IOException("This node leaves the election to the others");
+    }
+    checkCandidate(request);
   }
 
   synchronized void updateBounds(RecoveryBounds newBounds) {

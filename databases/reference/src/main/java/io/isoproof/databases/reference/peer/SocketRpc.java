@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
@@ -49,9 +50,16 @@ final class SocketRpc implements RaftServerRpc {
   private final Map<RaftPeerId, String> peerAddresses = new ConcurrentHashMap<>();
   private final AccessToken token;
   private final RecoveryGuard guard;
+  private final RaftGroup allNodes;
   private volatile @Nullable PeerListener listener;
 
-  SocketRpc(RaftServer server, InetSocketAddress address, AccessToken token, RecoveryGuard guard) {
+  SocketRpc(
+      RaftServer server,
+      InetSocketAddress address,
+      AccessToken token,
+      RecoveryGuard guard,
+      RaftGroup allNodes) {
+    this.allNodes = allNodes;
     this.server = server;
     this.token = token;
     this.guard = guard;
@@ -82,9 +90,7 @@ final class SocketRpc implements RaftServerRpc {
     listener.startListening(address);
     RaftServer.Division division = getDivision();
     List<RaftPeer> peers =
-        division.getGroup().getPeers().stream()
-            .filter(peer -> !peer.getId().equals(server.getId()))
-            .toList();
+        allNodes.getPeers().stream().filter(peer -> !peer.getId().equals(server.getId())).toList();
     Thread.ofPlatform()
         .daemon()
         .name("recovery")
@@ -111,7 +117,7 @@ final class SocketRpc implements RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    guard.checkCandidate(request); // A candidate counts its own vote.
+    guard.checkOwnCandidacy(request);
     return callPeer(
         request.getServerRequest().getReplyId(),
         REQUEST_VOTE,
@@ -176,7 +182,7 @@ final class SocketRpc implements RaftServerRpc {
             connection.sendMessage(
                 server.startLeaderElection(
                     connection.receiveMessage(StartLeaderElectionRequestProto.parser())));
-        case STATUS -> getStatus(getDivision()).writeTo(connection.getOutput());
+        case STATUS -> getStatusForPeer(getDivision()).writeTo(connection.getOutput());
         default -> throw new IOException("Unknown Raft request type " + type);
       }
     }
@@ -231,7 +237,13 @@ final class SocketRpc implements RaftServerRpc {
 
   private synchronized MessageLite serveVote(RequestVoteRequestProto request) throws IOException {
     guard.checkCandidate(request);
-    return server.requestVote(request);
+    // A removed node keeps running, so that the peers that recover get its status.
+    return server.requestVote(request).toBuilder().clearShouldShutdown().build();
+  }
+
+  private synchronized PeerStatus getStatusForPeer(RaftServer.Division division) {
+    return getStatus(division)
+        .restrictTo(division.getRaftConf(), server.getId(), allNodes.getPeers().size());
   }
 
   private synchronized PeerStatus getStatus(RaftServer.Division division) {

@@ -45,6 +45,18 @@ public final class Frames {
   /** Request type without a body. The reply follows the end of the node's leadership. */
   public static final byte STEP_DOWN = 5;
 
+  /** Request type. The body is a node's 32-bit index. The result is OK once it is a member. */
+  public static final byte ADD_MEMBER = 16;
+
+  /** Request type without a body. The reply is the 64-bit number that a removal must quote. */
+  public static final byte MEMBERSHIP_VERSION = 17;
+
+  /**
+   * Request type. The body is a node's 32-bit index and the {@link #MEMBERSHIP_VERSION}. The result
+   * is OK once the node is no member. A leader that is to be removed steps down instead.
+   */
+  public static final byte REMOVE_MEMBER = 18;
+
   public static final byte OK = 0;
 
   /** Result: the node executed none of the transactions. */

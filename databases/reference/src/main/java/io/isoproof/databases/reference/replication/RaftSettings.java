@@ -33,7 +33,7 @@ final class RaftSettings {
         cluster.nodes().stream().map(RaftSettings::createPeer).toList());
   }
 
-  private static RaftPeer createPeer(Node node) {
+  static RaftPeer createPeer(Node node) {
     return RaftPeer.newBuilder()
         .setId(getPeerId(node))
         .setAddress(Port.RAFT.formatAddress(node))

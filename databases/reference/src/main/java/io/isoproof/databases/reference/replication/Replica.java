@@ -38,11 +38,15 @@ public final class Replica {
 
   private static final Duration STEP_DOWN_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Longer than two elections. */
+  private static final Duration YIELD_DURATION = Duration.ofSeconds(2);
+
   private final TransactionEngine engine;
   private final Supplier<Duration> minEntryInterval;
   private final RecoveryGuard guard;
   private final StoreStateMachine stateMachine;
   private final MetadataRepair metadataRepair;
+  private final Membership membership;
   private final RaftServer server;
   private final RaftGroupId groupId;
   private final DivisionInfo raftState;
@@ -87,12 +91,13 @@ public final class Replica {
             .setServerId(RaftSettings.getPeerId(node))
             .setGroup(group)
             .setProperties(RaftSettings.createProperties(node, directory, retainedEntryCount))
-            .setParameters(SocketRpcType.createParameters(guard, token))
+            .setParameters(SocketRpcType.createParameters(guard, token, group))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(stateMachine)
             .build();
     server.start();
     raftState = server.getDivision(groupId).getInfo();
+    membership = new Membership(server.getDivision(groupId), this::getLeaderTerm);
     // Unlike the server, the division appends on the caller's thread, and so in submission order.
     raftLog = (RaftClientAsynchronousProtocol) server.getDivision(groupId);
     Thread.ofPlatform().daemon().name("batch-submitter").start(this::submitBatches);
@@ -114,6 +119,10 @@ public final class Replica {
     return Optional.ofNullable(raftState.getLeaderId()).map(RaftPeerId::toString);
   }
 
+  public Membership getMembership() {
+    return membership;
+  }
+
   /** Ends this node's leadership. The result is false if it does not lead. */
   public CompletableFuture<Boolean> stepDown() {
     if (getLeaderTerm() == Frames.NO_TERM) {
@@ -133,6 +142,12 @@ public final class Replica {
     } catch (IOException _) {
       return CompletableFuture.completedFuture(false);
     }
+  }
+
+  /** As {@link #stepDown}, but another node wins the election if one can. */
+  public CompletableFuture<Boolean> yieldLeadership() {
+    guard.suspendCandidacy(YIELD_DURATION);
+    return stepDown();
   }
 
   /** Blocks until replication has stopped because of an error. */

@@ -125,9 +125,13 @@ final class StoreStateMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext context) {
     LogEntryProto entry = context.getLogEntry();
     boundsFile.addCommittedEntries(getRaftLog()); // Clients learn of the commit in the next step.
-    engine.applyEntry(
-        new LogPosition(entry.getTerm(), entry.getIndex()),
-        ByteBuffer.wrap(entry.getStateMachineLogEntry().getLogData().toByteArray()));
+    LogPosition position = new LogPosition(entry.getTerm(), entry.getIndex());
+    byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    if (data.length == 0) {
+      engine.advancePosition(position); // An entry of Membership.
+    } else {
+      engine.applyEntry(position, ByteBuffer.wrap(data));
+    }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }

@@ -1,6 +1,7 @@
 package io.isoproof.databases.reference.server;
 
 import io.isoproof.api.Cluster;
+import io.isoproof.databases.reference.client.MembershipClient;
 import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.Port;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /** The entry point of a node. There is no shutdown procedure: every start is a crash recovery. */
 public final class NodeMain {
+  /** Ratis closes a node that has no leader and finds that it is no member. */
+  public static final int REMOVED_EXIT_CODE = 10;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
 
   private NodeMain() {}
@@ -28,7 +32,12 @@ public final class NodeMain {
     try {
       String runSecret =
           Objects.requireNonNull(System.getenv(AccessToken.VARIABLE), AccessToken.VARIABLE);
-      startNode(NodeArguments.parseArguments(List.of(arguments), runSecret)).awaitFailure();
+      Replica replica = startNode(NodeArguments.parseArguments(List.of(arguments), runSecret));
+      replica.awaitFailure();
+      if (replica.getMembership().isRemoved()) {
+        LOGGER.info("This node is no member. It joins at its next start");
+        System.exit(REMOVED_EXIT_CODE);
+      }
       LOGGER.error("Replication has stopped");
     } catch (Exception e) {
       LOGGER.error("The node failed", e);
@@ -67,6 +76,17 @@ public final class NodeMain {
         .bind(Port.CLIENT.getAddress(arguments.node()))
         .syncUninterruptibly();
     LOGGER.info("Listening on {}", arguments.node().formatAddress());
+    Thread.ofPlatform().daemon().name("join").start(() -> joinGroup(arguments, replica));
     return replica;
+  }
+
+  /** A removed node need not know that it is, so every start asks to be a member. */
+  private static void joinGroup(NodeArguments arguments, Replica replica) {
+    try (MembershipClient client = new MembershipClient(arguments.cluster())) {
+      client.addMember(arguments.node(), replica::findLeaderName);
+      LOGGER.info("The leader has confirmed this node's membership");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

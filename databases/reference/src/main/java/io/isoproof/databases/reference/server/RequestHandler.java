@@ -1,9 +1,11 @@
 package io.isoproof.databases.reference.server;
 
 import io.isoproof.api.Cluster;
+import io.isoproof.api.Node;
 import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.ScanCodec;
+import io.isoproof.databases.reference.replication.Membership;
 import io.isoproof.databases.reference.replication.Replica;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
 import io.netty.buffer.ByteBuf;
@@ -15,6 +17,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -26,6 +29,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestHandler.class);
 
   private final String runId;
+  private final List<Node> nodes;
   private final AccessToken token;
   private final TransactionEngine engine;
   private final Replica replica;
@@ -35,6 +39,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   RequestHandler(Cluster cluster, TransactionEngine engine, Replica replica, RequestPacing pacing) {
     runId = cluster.runId();
+    nodes = cluster.nodes();
     token = new AccessToken(cluster);
     this.engine = engine;
     this.replica = replica;
@@ -65,6 +70,12 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
     queuePacingNotice(context.channel(), requestId);
     switch (type) {
       case Frames.STEP_DOWN -> stepDown(context.channel(), requestId);
+      case Frames.ADD_MEMBER, Frames.REMOVE_MEMBER ->
+          changeMembership(context.channel(), requestId, type, request);
+      case Frames.MEMBERSHIP_VERSION ->
+          context.writeAndFlush(
+              Frames.createFrame(context.channel(), requestId, Frames.OK)
+                  .writeLong(replica.getMembership().getVersion()));
       case Frames.STATUS -> reportStatus(context.channel(), requestId, request);
       case Frames.EXECUTE -> executeTransactions(context.channel(), requestId, request);
       case Frames.READ_APPLIED ->
@@ -86,13 +97,31 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void stepDown(Channel channel, long requestId) {
-    replica
-        .stepDown()
-        .thenAccept(
-            succeeded ->
-                channel.writeAndFlush(
-                    Frames.createFrame(
-                        channel, requestId, succeeded ? Frames.OK : Frames.NOT_LEADER)));
+    sendResult(channel, requestId, replica.stepDown());
+  }
+
+  private void changeMembership(Channel channel, long requestId, byte type, ByteBuf request) {
+    Node node = nodes.get(request.readInt());
+    Membership membership = replica.getMembership();
+    CompletableFuture<Boolean> result;
+    if (replica.getLeaderTerm() == Frames.NO_TERM) {
+      result = CompletableFuture.completedFuture(false);
+    } else if (type == Frames.ADD_MEMBER) {
+      result = membership.addMember(node);
+    } else if (membership.isLocalNode(node)) {
+      result = replica.yieldLeadership().thenApply(_ -> false);
+    } else {
+      result = membership.removeMember(node, request.readLong());
+    }
+    sendResult(channel, requestId, result);
+  }
+
+  private static void sendResult(
+      Channel channel, long requestId, CompletableFuture<Boolean> result) {
+    result.thenAccept(
+        succeeded ->
+            channel.writeAndFlush(
+                Frames.createFrame(channel, requestId, succeeded ? Frames.OK : Frames.NOT_LEADER)));
   }
 
   private void reportStatus(Channel channel, long requestId, ByteBuf request) {
