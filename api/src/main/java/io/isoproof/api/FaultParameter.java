@@ -32,6 +32,19 @@ public sealed interface FaultParameter {
     }
   }
 
+  /** A duration from {@code minimum} to {@code maximum}, in the form of {@link SignedDuration}. */
+  record DurationRange(String name, Duration minimum, Duration maximum, Duration defaultValue)
+      implements FaultParameter {
+    public Duration getValue(Map<String, String> parameters) {
+      return new SignedDuration(name, defaultValue).getValue(parameters);
+    }
+
+    @Override
+    public String formatDefaultValue() {
+      return SignedDuration.formatValue(defaultValue);
+    }
+  }
+
   /**
    * A positive or negative duration, as seconds with up to three decimals, such as {@code -1.5s}.
    */

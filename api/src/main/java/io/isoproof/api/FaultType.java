@@ -1,6 +1,7 @@
 package io.isoproof.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -17,6 +18,11 @@ public sealed interface FaultType permits NodeFaultType, LinkFaultType {
   /** Returns the further keys that a fault of this kind may have in a test file. */
   default List<FaultParameter> getParameters() {
     return List.of();
+  }
+
+  /** Returns why a fault cannot have {@code parameters} together, with the remedy. */
+  default Optional<String> findParameterProblem(Map<String, String> parameters) {
+    return Optional.empty();
   }
 
   /**

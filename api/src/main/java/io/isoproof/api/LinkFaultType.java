@@ -1,6 +1,7 @@
 package io.isoproof.api;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 
 /**
@@ -15,6 +16,15 @@ public non-sealed interface LinkFaultType extends FaultType {
 
     /** Drops each packet with {@code probability}, which is between 0 and 1. */
     String dropPackets(double probability) throws IOException;
+
+    /**
+     * Delays each packet by {@code latency}, plus or minus up to {@code jitter}. A link's packets
+     * stay in order.
+     */
+    String delayPackets(Duration latency, Duration jitter) throws IOException;
+
+    /** Passes at most {@code bitsPerSecond} on each link, and drops packets on a long backlog. */
+    String limitBandwidth(long bitsPerSecond) throws IOException;
   }
 
   @Override

@@ -52,6 +52,8 @@ class FaultLifecycleTest {
     "coordinator, pause",
     "coordinator, partition",
     "coordinator, crash",
+    "coordinator, delay",
+    "agent, delay",
     "agent, pause",
     "agent, partition",
     "agent, crash"
@@ -258,8 +260,9 @@ class FaultLifecycleTest {
             pid,
             "sh",
             "-ec",
-            "PATH=$PATH:/usr/sbin; ip rule; if command -v nft; then nft list ruleset; fi");
-    return Pattern.compile("\\bdrop\\b|lookup \\d+|blackhole")
+            "PATH=$PATH:/usr/sbin; ip rule; if command -v nft; then nft list ruleset; fi;"
+                + " sed 's/^/queue /' /proc/net/netfilter/nfnetlink_queue || true");
+    return Pattern.compile("\\bdrop\\b|goto fault_|queue +\\d|lookup \\d+|blackhole")
         .matcher(Commands.runCommand(command))
         .find();
   }

@@ -11,6 +11,8 @@ public final class FaultTypes {
   public static final FaultType PAUSE = new PauseFault();
   public static final FaultType PARTITION = new PartitionFault();
   public static final FaultType PACKET_LOSS = new PacketLossFault();
+  public static final FaultType DELAY = new DelayFault();
+  public static final FaultType BANDWIDTH = new BandwidthFault();
   public static final FaultType CLOCK_OFFSET = new ClockOffsetFault();
   public static final FaultType POWER_LOSS = new PowerLossFault();
 
@@ -21,6 +23,8 @@ public final class FaultTypes {
           PAUSE,
           PARTITION,
           PACKET_LOSS,
+          DELAY,
+          BANDWIDTH,
           CLOCK_OFFSET,
           POWER_LOSS,
           new DiskStallFault(),

@@ -13,7 +13,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects packets to drop.
+ * Selects packets to drop or to queue.
  *
  * @param source a numeric IP address, or null for any
  * @param destination a numeric IP address, or null for any

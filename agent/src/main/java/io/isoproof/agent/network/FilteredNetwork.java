@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -63,6 +64,7 @@ final class FilteredNetwork implements Network {
   private final Topology topology;
   private final PacketFilter filter;
   private final Map<Long, Plan> activePlans = new ConcurrentHashMap<>();
+  private final Map<Long, PacketQueue> queuesByFaultId = new ConcurrentHashMap<>();
   private final Map<Integer, Object> locksByClusterIndex = new ConcurrentHashMap<>();
   private final Map<String, NodeProcess> processesByNode = new ConcurrentHashMap<>();
   private final Map<Route, ProbeResult> earlyProbes = new ConcurrentHashMap<>();
@@ -141,7 +143,32 @@ final class FilteredNetwork implements Network {
         }
         synchronized (getClusterLock(plan)) {
           installRules(probability);
-          return confirmPacketLoss(faultId, plan);
+          awaitPacket(plan, "dropped", () -> countDroppedPackets(faultId) > 0);
+          return "the rules' counters show dropped packets";
+        }
+      }
+
+      @Override
+      public String delayPackets(Duration latency, Duration jitter) throws IOException {
+        return queuePackets(() -> new LinkModel.Delay(latency, jitter, new SplittableRandom()));
+      }
+
+      @Override
+      public String limitBandwidth(long bitsPerSecond) throws IOException {
+        return queuePackets(() -> new LinkModel.BandwidthLimit(bitsPerSecond));
+      }
+
+      private String queuePackets(Supplier<LinkModel> modelFactory) throws IOException {
+        synchronized (getClusterLock(plan)) {
+          activePlans.put(faultId, plan);
+          PacketQueue queue = PacketQueue.open(modelFactory);
+          queuesByFaultId.put(faultId, queue);
+          synchronized (filter) {
+            filter.installQueueRules(faultId, plan.rules(), queue.getNumber(), leaseMillis);
+          }
+          finishInjection();
+          awaitPacket(plan, "queued", queue::hasHeldPacket);
+          return "queue %d holds the links' packets".formatted(queue.getNumber());
         }
       }
 
@@ -150,6 +177,10 @@ final class FilteredNetwork implements Network {
         synchronized (filter) {
           filter.installRules(faultId, plan.rules(), dropProbability, leaseMillis);
         }
+        finishInjection();
+      }
+
+      private void finishInjection() throws IOException {
         onInjected.run();
         confirmServers(plan);
       }
@@ -317,26 +348,34 @@ final class FilteredNetwork implements Network {
     return run.cluster().nodes().stream().map(Node::name).toList();
   }
 
-  private String confirmPacketLoss(long faultId, Plan plan) throws IOException {
-    Polling.Condition packetDropped =
+  private long countDroppedPackets(long faultId) throws IOException {
+    synchronized (filter) {
+      return filter.countDroppedPackets(faultId);
+    }
+  }
+
+  /** Fails unless a packet is affected in time. In the message, {@code effect} follows "was". */
+  private void awaitPacket(Plan plan, String effect, Polling.Condition isAffected)
+      throws IOException {
+    Polling.Condition isAffectedAfterProbe =
         () -> {
           canReach(plan.route(), PROBE_TIMEOUT); // Generates traffic on an idle link.
-          synchronized (filter) {
-            return filter.countDroppedPackets(faultId) > 0;
-          }
+          return isAffected.isSatisfied();
         };
-    if (!Polling.waitUntil(CONFIRMATION_TIMEOUT, packetDropped)) {
+    if (!Polling.waitUntil(CONFIRMATION_TIMEOUT, isAffectedAfterProbe)) {
       throw new IOException(
-          "no packet was dropped within " + CONFIRMATION_TIMEOUT.toSeconds() + " s");
+          "no packet was %s within %d s".formatted(effect, CONFIRMATION_TIMEOUT.toSeconds()));
     }
-    return "the rules' counters show dropped packets";
   }
 
   @Override
   public Optional<String> findLostEffect(long faultId) {
-    return filter.hasLostRules(faultId)
-        ? Optional.of("another program removed its rules")
-        : Optional.ofNullable(activePlans.get(faultId)).flatMap(this::findUnselectedPort);
+    if (filter.hasLostRules(faultId)) {
+      return Optional.of("another program removed its rules");
+    }
+    return Optional.ofNullable(queuesByFaultId.get(faultId))
+        .flatMap(PacketQueue::findFailure)
+        .or(() -> Optional.ofNullable(activePlans.get(faultId)).flatMap(this::findUnselectedPort));
   }
 
   @Override
@@ -347,10 +386,19 @@ final class FilteredNetwork implements Network {
       return "no rule remains";
     }
     synchronized (getClusterLock(plan)) {
-      removeRules(faultId);
+      String queueEvidence = "";
+      try (PacketQueue queue = queuesByFaultId.remove(faultId)) {
+        if (queue != null) {
+          // The removal would drop the held packets, or let later ones overtake them.
+          queue.releasePackets();
+          queueEvidence = queue.describeCounts() + "; ";
+        }
+        removeRules(faultId);
+      }
       activePlans.remove(faultId);
       // The probe is only evidence: another fault or a dead machine may still block the route.
-      return "no rule remains; "
+      return queueEvidence
+          + "no rule remains; "
           + describeRoute(plan.route(), canReach(plan.route(), PROBE_TIMEOUT));
     }
   }
@@ -376,6 +424,8 @@ final class FilteredNetwork implements Network {
 
   @Override
   public void removeAllRules() throws IOException {
+    queuesByFaultId.values().forEach(PacketQueue::close);
+    queuesByFaultId.clear();
     topology.releaseSenders();
     filter.removeAllRules();
   }

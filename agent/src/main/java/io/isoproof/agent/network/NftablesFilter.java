@@ -4,9 +4,12 @@ import io.isoproof.agent.network.DropRule.Hook;
 import io.isoproof.agent.os.Commands;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,8 +25,13 @@ public final class NftablesFilter implements PacketFilter {
   private static final String TABLE_PREFIX = "inet isoproof_";
   private static final int RANDOM_RANGE = 1_000_000;
   private static final Pattern COUNTER = Pattern.compile("counter packets (\\d+)");
+  private static final Pattern EMPTY_CHAIN = Pattern.compile("\\{\\s*}");
 
   private final String table;
+  private final Set<Long> queueingFaultIds = new HashSet<>();
+
+  /** The healed faults whose empty chains still exist. */
+  private final Set<Long> flushedFaultIds = new HashSet<>();
 
   /** False once the kernel has refused to rewrite packets, as it does in a user namespace. */
   private volatile boolean rewritesDatagrams = true;
@@ -91,9 +99,20 @@ public final class NftablesFilter implements PacketFilter {
     }
   }
 
+  @Override
+  public void installQueueRules(
+      long faultId, List<DropRule> rules, int queueNumber, long leaseMillis) throws IOException {
+    queueingFaultIds.add(faultId);
+    runScript(declareFault(faultId));
+    QueueTarget.addRule(
+        table.substring(table.indexOf(' ') + 1), formatActionChain(faultId), queueNumber);
+    runScript(
+        createSelectionScript(
+            faultId, rules, "", _ -> "goto " + formatActionChain(faultId), leaseMillis));
+  }
+
   private List<String> createRuleScript(
       long faultId, List<DropRule> rules, double probability, long leaseMillis, boolean rewrite) {
-    String leaseSet = formatLeaseSet(faultId);
     String sampling =
         probability >= 1
             ? ""
@@ -101,20 +120,38 @@ public final class NftablesFilter implements PacketFilter {
                 + RANDOM_RANGE
                 + " < "
                 + Math.max(1, (long) (probability * RANDOM_RANGE));
-    List<String> script = declareFault(faultId);
-    script.addAll(markingScript);
-    // nft rejects large millisecond counts, so the timeout is split into units.
-    String timeout = " timeout " + leaseMillis / 1000 + "s" + leaseMillis % 1000 + "ms";
-    script.add("add element %s %s { ipv4%s, ipv6%s }".formatted(table, leaseSet, timeout, timeout));
-    String discardChain = formatDiscardChain(faultId);
+    String actionChain = formatActionChain(faultId);
+    List<String> script =
+        createSelectionScript(
+            faultId,
+            rules,
+            sampling,
+            hook -> hook == Hook.OUTPUT ? "goto " + actionChain : "drop",
+            leaseMillis);
     if (rewrite) {
       // A drop on the sender makes sendto(2) fail. The receiver silently discards a datagram with a
       // wrong length, and the port stops one whose length segmentation offload has rewritten.
       script.add(
           "add rule %s %s udp length set 65535 udp dport set 0 accept"
-              .formatted(table, discardChain));
+              .formatted(table, actionChain));
     }
-    script.add("add rule %s %s drop".formatted(table, discardChain));
+    script.add("add rule %s %s drop".formatted(table, actionChain));
+    return script;
+  }
+
+  /** Returns statements that give the selected packets the verdict of their hook. */
+  private List<String> createSelectionScript(
+      long faultId,
+      List<DropRule> rules,
+      String sampling,
+      Function<Hook, String> verdict,
+      long leaseMillis) {
+    String leaseSet = formatLeaseSet(faultId);
+    List<String> script = declareFault(faultId);
+    script.addAll(markingScript);
+    // nft rejects large millisecond counts, so the timeout is split into units.
+    String timeout = " timeout " + leaseMillis / 1000 + "s" + leaseMillis % 1000 + "ms";
+    script.add("add element %s %s { ipv4%s, ipv6%s }".formatted(table, leaseSet, timeout, timeout));
     for (DropRule rule : DropRule.mergeAddresses(DropRule.mergePorts(rules))) {
       script.add(
           String.join(
@@ -126,7 +163,8 @@ public final class NftablesFilter implements PacketFilter {
               rule.condition(),
               "meta nfproto @" + leaseSet,
               sampling,
-              rule.hook() == Hook.OUTPUT ? "counter goto " + discardChain : "counter drop"));
+              "counter",
+              verdict.apply(rule.hook())));
     }
     return script;
   }
@@ -137,13 +175,16 @@ public final class NftablesFilter implements PacketFilter {
     script.add("add table " + table);
     script.add(
         "add set " + table + " " + formatLeaseSet(faultId) + " { type nf_proto; flags timeout; }");
-    script.add("add chain " + table + " " + formatDiscardChain(faultId));
+    script.add("add chain " + table + " " + formatActionChain(faultId));
     for (Hook hook : Hook.values()) {
-      script.add(
-          "add chain %s { type filter hook %s priority 0; }"
-              .formatted(formatChain(faultId, hook), formatHook(hook)));
+      script.add(declareChain(faultId, hook));
     }
     return script;
+  }
+
+  private String declareChain(long faultId, Hook hook) {
+    return "add chain %s { type filter hook %s priority 0; }"
+        .formatted(formatChain(faultId, hook), formatHook(hook));
   }
 
   private static String formatAddressMatch(String field, @Nullable String address) {
@@ -154,8 +195,8 @@ public final class NftablesFilter implements PacketFilter {
     return table + " fault_" + faultId + "_" + formatHook(hook);
   }
 
-  private static String formatDiscardChain(long faultId) {
-    return "fault_" + faultId + "_discard";
+  private static String formatActionChain(long faultId) {
+    return "fault_" + faultId + "_action";
   }
 
   private static String formatLeaseSet(long faultId) {
@@ -169,11 +210,10 @@ public final class NftablesFilter implements PacketFilter {
   @Override
   public boolean hasLostRules(long faultId) {
     try {
-      return !runScript(List.of("list chain " + table + " " + formatDiscardChain(faultId)))
-          .lines()
-          .map(String::strip)
-          .toList()
-          .contains("drop");
+      // Each version of nft prints the queue's rule differently.
+      return EMPTY_CHAIN
+          .matcher(runScript(List.of("list chain " + table + " " + formatActionChain(faultId))))
+          .find();
     } catch (IOException e) {
       return String.valueOf(e.getMessage()).contains("Error: No such file or directory");
     }
@@ -194,17 +234,30 @@ public final class NftablesFilter implements PacketFilter {
     return packetCount;
   }
 
+  /**
+   * Deleting a base chain drops every queued packet of the network namespace, so the empty chains
+   * stay until no other fault has a queue.
+   */
   @Override
   public void removeRules(long faultId) throws IOException {
+    queueingFaultIds.remove(faultId);
+    flushedFaultIds.add(faultId);
+    List<Long> deletedIds = queueingFaultIds.isEmpty() ? List.copyOf(flushedFaultIds) : List.of();
     List<String> script = declareFault(faultId);
     for (Hook hook : Hook.values()) {
       script.add("flush chain " + formatChain(faultId, hook));
-      script.add("delete chain " + formatChain(faultId, hook));
     }
-    script.add("flush chain " + table + " " + formatDiscardChain(faultId));
-    script.add("delete chain " + table + " " + formatDiscardChain(faultId));
+    script.add("flush chain " + table + " " + formatActionChain(faultId));
+    script.add("delete chain " + table + " " + formatActionChain(faultId));
     script.add("delete set " + table + " " + formatLeaseSet(faultId));
+    for (long deletedId : deletedIds) {
+      for (Hook hook : Hook.values()) {
+        script.add(declareChain(deletedId, hook));
+        script.add("delete chain " + formatChain(deletedId, hook));
+      }
+    }
     runScript(script);
+    deletedIds.forEach(flushedFaultIds::remove);
     if (runScript(List.of("list table " + table)).contains(formatLeaseSet(faultId))) {
       throw new IOException("Table " + table + " still has rules of fault " + faultId);
     }

@@ -11,8 +11,7 @@ import java.util.List;
 final class RoutingFilter implements PacketFilter {
   private static final int DISCARD_TABLE = 100;
   private static final int LOCAL_RULE_PRIORITY = 32_000;
-  private static final String NEEDS_NFTABLES =
-      "packet loss needs nft: install the package nftables";
+  private static final String NEEDS_NFTABLES = "this fault needs nft: install the package nftables";
 
   @Override
   public void installRules(long faultId, List<DropRule> rules, double probability, long leaseMillis)
@@ -34,6 +33,12 @@ final class RoutingFilter implements PacketFilter {
                             rule.destination(),
                             DISCARD_TABLE))
             .toList());
+  }
+
+  @Override
+  public void installQueueRules(
+      long faultId, List<DropRule> rules, int queueNumber, long leaseMillis) throws IOException {
+    throw new IOException(NEEDS_NFTABLES);
   }
 
   /** Also moves the rule for local delivery from priority 0 to behind the rules of faults. */

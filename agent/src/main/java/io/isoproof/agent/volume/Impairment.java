@@ -1,7 +1,8 @@
 package io.isoproof.agent.volume;
 
+import io.isoproof.agent.os.CLibrary;
+import io.isoproof.agent.os.CLibrary.ErrnoException;
 import io.isoproof.agent.os.DurableFiles;
-import io.isoproof.agent.volume.CLibrary.ErrnoException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,9 @@ package io.isoproof.agent.volume;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.isoproof.agent.os.CLibrary;
+import io.isoproof.agent.os.CLibrary.ErrnoException;
 import io.isoproof.agent.os.DurableFiles;
-import io.isoproof.agent.volume.CLibrary.ErrnoException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;

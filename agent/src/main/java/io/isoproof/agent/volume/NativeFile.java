@@ -1,6 +1,7 @@
 package io.isoproof.agent.volume;
 
-import io.isoproof.agent.volume.CLibrary.ErrnoException;
+import io.isoproof.agent.os.CLibrary;
+import io.isoproof.agent.os.CLibrary.ErrnoException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,10 +2,11 @@ package io.isoproof.agent.volume;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.isoproof.agent.os.CLibrary;
+import io.isoproof.agent.os.CLibrary.ErrnoException;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.Polling;
-import io.isoproof.agent.volume.CLibrary.ErrnoException;
 import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
 import java.io.RandomAccessFile;

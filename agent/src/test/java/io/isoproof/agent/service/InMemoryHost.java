@@ -246,6 +246,16 @@ final class InMemoryHost implements AgentHost {
         public String dropPackets(double probability) {
           throw new UnsupportedOperationException();
         }
+
+        @Override
+        public String delayPackets(Duration latency, Duration jitter) {
+          throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public String limitBandwidth(long bitsPerSecond) {
+          throw new UnsupportedOperationException();
+        }
       };
     }
 

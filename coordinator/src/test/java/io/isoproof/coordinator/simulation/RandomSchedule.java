@@ -2,7 +2,9 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.Role;
+import io.isoproof.api.FaultType;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
@@ -29,7 +31,10 @@ final class RandomSchedule implements AutoCloseable {
     WITH_READERS,
 
     /** Also faults that impair a node, and random faults that overlap. */
-    WITH_IMPAIRMENTS
+    WITH_IMPAIRMENTS,
+
+    /** Also slow links in place of random partitions. */
+    WITH_SLOW_LINKS
   }
 
   static final String SKIP_LIMIT_LABEL = "a skip after the time limit";
@@ -43,13 +48,14 @@ final class RandomSchedule implements AutoCloseable {
   private final boolean hasAllDimensions;
   private final boolean usesReaders;
   private final boolean impairsNodes;
+  private final FaultType linkFaultType;
   private final int faultConcurrency;
   private final int clusterCount;
   private final ScheduleVariation variation;
   private final SimulatedFleet fleet;
 
   RandomSchedule(long seed) {
-    this(seed, Dimensions.WITH_IMPAIRMENTS);
+    this(seed, Dimensions.WITH_SLOW_LINKS);
   }
 
   RandomSchedule(long seed, Dimensions dimensions) {
@@ -57,6 +63,10 @@ final class RandomSchedule implements AutoCloseable {
     hasAllDimensions = dimensions.compareTo(Dimensions.ALL) >= 0;
     usesReaders = dimensions.compareTo(Dimensions.WITH_READERS) >= 0 && seed % 4 == 1;
     impairsNodes = dimensions.compareTo(Dimensions.WITH_IMPAIRMENTS) >= 0 && seed % 5 == 2;
+    linkFaultType =
+        dimensions.compareTo(Dimensions.WITH_SLOW_LINKS) >= 0 && seed % 11 == 4
+            ? (seed % 2 == 0 ? FaultTypes.DELAY : FaultTypes.BANDWIDTH)
+            : FaultTypes.PARTITION;
     faultConcurrency =
         dimensions.compareTo(Dimensions.WITH_IMPAIRMENTS) >= 0 && seed % 7 == 3 ? 2 : 1;
     simulator = new Simulator(seed);
@@ -102,7 +112,7 @@ final class RandomSchedule implements AutoCloseable {
       machine.hidesExitCodes = !hasWrappers && supervisionDraw < 0.05;
     }
     SimulatedRun run =
-        new RandomTest(simulator, fleet, clusterCount, variation)
+        new RandomTest(simulator, fleet, clusterCount, variation, linkFaultType)
             .startRun(
                 seed,
                 /* rotatesShapes= */ hasAllDimensions && seed % 3 == 0,

@@ -20,7 +20,11 @@ import java.util.stream.Stream;
 
 /** Draws a test file, a plugin and a database for each cluster, and starts their run. */
 record RandomTest(
-    Simulator simulator, SimulatedFleet fleet, int clusterCount, ScheduleVariation variation) {
+    Simulator simulator,
+    SimulatedFleet fleet,
+    int clusterCount,
+    ScheduleVariation variation,
+    FaultType linkFaultType) {
   /** These take the sweep through its later steps, so they are drawn more often. */
   private static final List<DatabaseDefect> SWEEP_DEFECTS =
       List.of(
@@ -210,6 +214,11 @@ record RandomTest(
           0,
           new FaultSpecification(FaultTypes.CLOCK_OFFSET, TargetRole.DATABASE, TargetSelector.ANY));
     }
+    randomFaults.replaceAll(
+        fault ->
+            fault.impairsLinks() && !fault.hasType(linkFaultType)
+                ? new FaultSpecification(linkFaultType, fault.role(), fault.selector())
+                : fault);
     randomFaults.removeIf(fault -> fault.impairsLinks() && !hasReplica());
     return new ScheduleOptions(
         !hasLongFault && simulator.drawBoolean(0.7) ? randomFaults : List.of(),

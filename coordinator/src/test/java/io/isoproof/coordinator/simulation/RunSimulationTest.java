@@ -530,7 +530,7 @@ class RunSimulationTest {
   }
 
   private static ScheduleResult runSchedule(long seed, Consumer<RandomSchedule> runner) {
-    return runSchedule(seed, Dimensions.WITH_IMPAIRMENTS, runner);
+    return runSchedule(seed, Dimensions.WITH_SLOW_LINKS, runner);
   }
 
   private static ScheduleResult runSchedule(

@@ -86,6 +86,7 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
             .anyMatch(
                 rule ->
                     rule instanceof Fault.LinkFault fault
+                        && fault.kind().equals(FaultTypes.PARTITION.getName())
                         && fault.groups().stream()
                             .anyMatch(
                                 group ->
@@ -236,6 +237,20 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
     return new LinkControl() {
       @Override
       public String cutLinks() throws IOException {
+        return installRules();
+      }
+
+      @Override
+      public String delayPackets(Duration latency, Duration jitter) throws IOException {
+        return installRules();
+      }
+
+      @Override
+      public String limitBandwidth(long bitsPerSecond) throws IOException {
+        return installRules();
+      }
+
+      private String installRules() throws IOException {
         if (run.failsPartitions) {
           throw new IOException("the rules cut nothing");
         }

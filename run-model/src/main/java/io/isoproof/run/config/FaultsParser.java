@@ -203,6 +203,10 @@ final class FaultsParser {
             key, "only kind " + String.join(" or ", owners) + " has this key. Remove it.");
       }
     }
+    Optional<String> problem = type.findParameterProblem(values);
+    if (problem.isPresent()) {
+      throw fault.createError("kind", problem.get() + ".");
+    }
     return values;
   }
 
@@ -211,9 +215,23 @@ final class FaultsParser {
       case FaultParameter.Choice choice -> value.asChoice(choice.values());
       case FaultParameter.IntegerRange range ->
           Integer.toString(value.asInteger(range.minimum(), range.maximum()));
+      case FaultParameter.DurationRange range -> parseDurationParameter(value, range);
       case FaultParameter.SignedDuration _ ->
           Quantities.formatMillis(value.parseText(Quantities::parseSignedMillis));
     };
+  }
+
+  private static String parseDurationParameter(
+      YamlValue value, FaultParameter.DurationRange range) {
+    Duration duration = value.parseText(Quantities::parseDuration);
+    if (duration.compareTo(range.minimum()) < 0 || duration.compareTo(range.maximum()) > 0) {
+      throw value.createError(
+          "expected a duration from %s to %s."
+              .formatted(
+                  Quantities.formatDuration(range.minimum()),
+                  Quantities.formatDuration(range.maximum())));
+    }
+    return Quantities.formatDuration(duration);
   }
 
   private int parseCluster(YamlMapping fault, TargetRole role) {

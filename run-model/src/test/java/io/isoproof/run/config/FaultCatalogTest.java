@@ -123,6 +123,23 @@ class FaultCatalogTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          delay, latency: 0             | expected a duration from 0.001s to 10s
+          delay, latency: 50            | '50' is not a duration
+          delay, jitter: 101ms          | the jitter of 0.101s exceeds the latency of 0.1s
+          bandwidth, latency: 1s        | only kind delay has this key
+          bandwidth, kbit-per-second: 0 | kbit-per-second
+          """)
+  void mistakeInASlowLinkIsNamed(String keys, String message) {
+    assertThatThrownBy(() -> parseText("faults: {random: {kind: " + keys + "}}"))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "partition, IMPAIRS_LINKS, shape, ring",
     "packet-loss, IMPAIRS_LINKS, loss-percent, 30",

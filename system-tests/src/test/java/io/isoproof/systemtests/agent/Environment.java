@@ -13,6 +13,8 @@ import java.util.Optional;
 enum Environment {
   /** A local run by the current user, with nftables. */
   LOCAL,
+  /** A local run with a nonzero user ID, with nftables. */
+  LOCAL_WITHOUT_ROOT,
   /** A local run with a nonzero user ID on a machine without nftables. */
   LOCAL_WITHOUT_ROOT_OR_NFT,
   /** A root agent with {@code --firewall}, whose nodes share one address. */
@@ -23,17 +25,17 @@ enum Environment {
     Prerequisite.IPROUTE.assumePresent();
     List<String> prefix = new ArrayList<>(PrivateNamespace.createCommandPrefix());
     Optional<String> nft = Commands.findProgram("nft");
+    if (isRoot() && (this == LOCAL_WITHOUT_ROOT || this == LOCAL_WITHOUT_ROOT_OR_NFT)) {
+      prefix.addAll(
+          prefix.indexOf("--net"),
+          List.of("--user", "--map-user=1000", "--map-group=1000", "--keep-caps"));
+    }
     if (this != LOCAL_WITHOUT_ROOT_OR_NFT) {
       Prerequisite.NFTABLES.assumePresent();
       if (this == FLEET) {
         Prerequisite.ROOT.assumePresent();
       }
       return prefix;
-    }
-    if (isRoot()) {
-      prefix.addAll(
-          prefix.indexOf("--net"),
-          List.of("--user", "--map-user=1000", "--map-group=1000", "--keep-caps"));
     }
     nft.ifPresent(
         path ->

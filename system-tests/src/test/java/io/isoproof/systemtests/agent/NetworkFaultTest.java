@@ -42,7 +42,7 @@ class NetworkFaultTest {
   private static final Link CLIENTS_TO_N1 = new Link(Link.CLIENTS, "n1");
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"LOCAL", "LOCAL_WITHOUT_ROOT_OR_NFT", "FLEET"})
   void partitionsCutOnlyTheNamedDirection(Environment environment, @TempDir Path directory)
       throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 3)) {
@@ -194,7 +194,7 @@ class NetworkFaultTest {
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
       assertThat(agent.call(new AgentRequest.Describe()).missingRequirements())
-          .containsKey(FaultTypes.PACKET_LOSS.getName())
+          .containsKeys(FaultTypes.PACKET_LOSS.getName(), "delay", "bandwidth")
           .doesNotContainKey(FaultTypes.PARTITION.getName());
       var request =
           new AgentRequest.ApplyFault(1, createPacketLoss(List.of(CLIENTS_TO_N1), 30), LONG_LEASE);
@@ -204,7 +204,7 @@ class NetworkFaultTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"LOCAL", "LOCAL_WITHOUT_ROOT_OR_NFT", "FLEET"})
   void workerThatIsCutFromRecordersRecordsNothingUntilHealed(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 1)) {
@@ -226,7 +226,7 @@ class NetworkFaultTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"LOCAL", "LOCAL_WITHOUT_ROOT_OR_NFT", "FLEET"})
   void partitionDropsDatagramsWithoutFailingTheSend(
       Environment environment, @TempDir Path directory) throws Exception {
     try (AgentFixture agent = startCluster(environment, directory, 2)) {

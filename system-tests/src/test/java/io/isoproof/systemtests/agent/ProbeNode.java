@@ -88,6 +88,19 @@ public final class ProbeNode {
             "accept " + words[1],
             0);
       }
+      case "measure" -> {
+        return measureTransfer(
+            new InetSocketAddress(words[1], Integer.parseInt(words[2])),
+            Integer.parseInt(words[3]));
+      }
+      case "receive" -> {
+        socket.setTcpNoDelay(true);
+        while (socket.getInputStream().readNBytes(Integer.parseInt(words[1])).length > 0) {
+          socket.getOutputStream().write(1);
+        }
+        socket.close();
+        return 0;
+      }
       case "pid" -> {
         return ProcessHandle.current().pid();
       }
@@ -133,6 +146,26 @@ public final class ProbeNode {
       CONNECTIONS.get(words[1]).setTcpNoDelay(true);
     }
     return System.currentTimeMillis();
+  }
+
+  /**
+   * Returns the least microseconds to send {@code byteCount} bytes and get a reply. A slow link
+   * makes a connection's first transfer retransmit, because its handshake was fast.
+   */
+  private static long measureTransfer(InetSocketAddress target, int byteCount) throws IOException {
+    try (Socket peer = new Socket()) {
+      peer.setTcpNoDelay(true);
+      peer.connect(target);
+      new DataOutputStream(peer.getOutputStream()).writeUTF("receive " + byteCount);
+      long minNanos = Long.MAX_VALUE;
+      for (int round = 0; round < 3; round++) {
+        long startNanos = System.nanoTime();
+        peer.getOutputStream().write(new byte[byteCount]);
+        new DataInputStream(peer.getInputStream()).readByte();
+        minNanos = Math.min(minNanos, System.nanoTime() - startNanos);
+      }
+      return minNanos / 1_000;
+    }
   }
 
   static long sendCommand(

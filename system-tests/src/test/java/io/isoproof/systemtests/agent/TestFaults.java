@@ -22,6 +22,22 @@ final class TestFaults {
         Map.of());
   }
 
+  static Fault createDelay(List<Link> links, long latencyMillis) {
+    return new Fault.LinkFault(
+        "delay",
+        Map.of("latency", latencyMillis / 1000.0 + "s", "jitter", "0s"),
+        groupLinks(links),
+        Map.of());
+  }
+
+  static Fault createBandwidthLimit(List<Link> links, int kbitPerSecond) {
+    return new Fault.LinkFault(
+        "bandwidth",
+        Map.of("kbit-per-second", Integer.toString(kbitPerSecond)),
+        groupLinks(links),
+        Map.of());
+  }
+
   private static List<LinkGroup> groupLinks(List<Link> links) {
     return links.stream()
         .map(link -> new LinkGroup(List.of(link.from()), List.of(link.to())))

@@ -1,4 +1,4 @@
-package io.isoproof.agent.volume;
+package io.isoproof.agent.os;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -10,27 +10,30 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Calls functions of the C library that set errno, on x86-64 and AArch64 Linux. Thread-safe. */
-final class CLibrary {
-  static final int ENXIO = 6;
-  static final int EBUSY = 16;
-  static final int EINVAL = 22;
-  static final int ENOSPC = 28;
+public final class CLibrary {
+  public static final int EPERM = 1;
+  public static final int ENXIO = 6;
+  public static final int EBUSY = 16;
+  public static final int EINVAL = 22;
+  public static final int ENOSPC = 28;
 
-  /** A function has returned a negative result. */
-  static final class ErrnoException extends IOException {
+  /** A function has returned a negative result, or the kernel has answered with an error. */
+  public static final class ErrnoException extends IOException {
     private static final long serialVersionUID = 1;
 
     private final int errno;
 
-    private ErrnoException(String operation, int errno) {
+    public ErrnoException(String operation, int errno) {
       super("cannot " + operation + ": " + describeErrno(errno));
       this.errno = errno;
     }
 
     /** Throws this exception, unless it has {@code expectedErrno}. */
-    void rethrowUnless(int expectedErrno) throws ErrnoException {
+    public void rethrowUnless(int expectedErrno) throws ErrnoException {
       if (errno != expectedErrno) {
         throw this;
       }
@@ -39,6 +42,7 @@ final class CLibrary {
 
   private static final int EINTR = 4;
   private static final int ARGUMENT_COUNT = 5;
+  private static final Map<String, MemorySegment> ADDRESSES = new ConcurrentHashMap<>();
 
   /** Both platforms pass variadic integers like fixed ones, so one handle serves all functions. */
   private static final MethodHandle FUNCTION =
@@ -56,7 +60,7 @@ final class CLibrary {
   private CLibrary() {}
 
   private static MemorySegment findFunction(String name) {
-    return Linker.nativeLinker().defaultLookup().findOrThrow(name);
+    return ADDRESSES.computeIfAbsent(name, Linker.nativeLinker().defaultLookup()::findOrThrow);
   }
 
   /**
@@ -65,7 +69,7 @@ final class CLibrary {
    * @param operation follows "cannot" in the error message
    * @param arguments numbers, memory segments, and objects that are passed as strings
    */
-  static int callFunction(String operation, String name, Object... arguments)
+  public static int callFunction(String operation, String name, Object... arguments)
       throws ErrnoException {
     try (Arena arena = Arena.ofConfined()) {
       long[] values = new long[ARGUMENT_COUNT];
