@@ -41,6 +41,11 @@ public final class KeySpace {
   /** By the index of a slot within its group. */
   private final double[] cumulativeWeights;
 
+  private final double totalWeight;
+
+  /** Where the search of {@code cumulativeWeights} starts. It then takes one step on average. */
+  private final int[] firstIndexByQuantile;
+
   private final long[] lifetimes;
   private final long rotationPeriod;
   private final double maxInvocationsPerKey;
@@ -62,7 +67,13 @@ public final class KeySpace {
     for (int index = 1; index < weights.length; index++) {
       cumulativeWeights[index] += cumulativeWeights[index - 1];
     }
-    double totalWeight = cumulativeWeights[weights.length - 1];
+    totalWeight = cumulativeWeights[weights.length - 1];
+    firstIndexByQuantile = new int[weights.length + 1];
+    for (int index = 0, quantile = 0; index < weights.length; index++) {
+      for (; quantile <= findQuantile(cumulativeWeights[index]); quantile++) {
+        firstIndexByQuantile[quantile] = index;
+      }
+    }
     double keysPerSlot = (double) bucketSize * groupCount * clusterCount;
     double invocationsPerSlot = options.invocationsPerKey() * keysPerSlot;
     lifetimes = new long[weights.length * groupCount];
@@ -157,10 +168,16 @@ public final class KeySpace {
 
   /** Chooses a slot of the first group by its weight. */
   public int chooseSlot(RandomGenerator random) {
-    int index =
-        Arrays.binarySearch(
-            cumulativeWeights, random.nextDouble(cumulativeWeights[getSlotsPerGroup() - 1]));
-    return index >= 0 ? index : -index - 1;
+    double weight = random.nextDouble(totalWeight);
+    int index = firstIndexByQuantile[findQuantile(weight)];
+    while (cumulativeWeights[index] < weight) {
+      index++;
+    }
+    return index;
+  }
+
+  private int findQuantile(double cumulativeWeight) {
+    return (int) (cumulativeWeight / totalWeight * cumulativeWeights.length);
   }
 
   /**

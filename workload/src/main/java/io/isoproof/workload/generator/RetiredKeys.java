@@ -55,6 +55,13 @@ public final class RetiredKeys {
     }
   }
 
+  /**
+   * Returns whether a key that was live at {@code liveTotal} can be due at {@code currentTotal}.
+   */
+  public boolean canBeDue(long liveTotal, long currentTotal) {
+    return currentTotal - delay > liveTotal;
+  }
+
   /** Returns some of the keys that are due at {@code invocationTotal}; usually none. */
   public LongList pollKeys(long invocationTotal) {
     long dueTotal = invocationTotal - delay;

@@ -4,6 +4,7 @@ import io.isoproof.api.MicroOperation;
 import io.isoproof.history.SweepKind;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 
 /** A transaction that is in the operation log and has not run yet. Thread-safe. */
 final class Invocation {
@@ -12,8 +13,11 @@ final class Invocation {
   final List<MicroOperation> operations;
   final SweepKind sweepKind;
 
-  /** Opens when a majority of recorders has acknowledged the invocation's batch. */
-  final CountDownLatch recorded = new CountDownLatch(1);
+  /**
+   * Null until the invocation is in a batch. Opens when a majority of recorders has acknowledged
+   * that batch, all of whose invocations share it.
+   */
+  volatile @Nullable CountDownLatch recorded;
 
   /** The number in the stream, which the log assigns when it sends the invocation. */
   volatile long number = NO_NUMBER;
@@ -33,6 +37,6 @@ final class Invocation {
   }
 
   boolean isSent() {
-    return number != NO_NUMBER;
+    return recorded != null;
   }
 }

@@ -72,6 +72,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private final LongArrayList countByKeySpace = new LongArrayList();
 
   private List<CountDownLatch> openBatchLatches = new ArrayList<>();
+  private volatile CountDownLatch openBatchRecorded = new CountDownLatch(1);
   private @Nullable Map<Integer, Long> lastDigestBatchCounts;
   private long completionCount;
   private long lastPolledSequence = -1;
@@ -206,7 +207,16 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
         requestFlush();
       }
     }
-    invocation.recorded.await();
+    CountDownLatch recorded = invocation.recorded;
+    while (recorded == null) {
+      // If the invocation is in no batch after this read, it will be in this one or a later one.
+      CountDownLatch openBatch = openBatchRecorded;
+      if (!invocation.isSent()) {
+        openBatch.await();
+      }
+      recorded = invocation.recorded;
+    }
+    recorded.await();
   }
 
   /** Blocks until every event so far is recorded and the invocation total is current. */
@@ -324,6 +334,8 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
         InvocationCounts.divideSum(encoder.getInvocationCount(), countByKeySpace);
     countByKeySpace.clear();
     long sequence = writer.append(encoder.finishBatch(), counts);
+    openBatchLatches.add(openBatchRecorded);
+    openBatchRecorded = new CountDownLatch(1);
     sentBatches.add(new SentBatch(sequence, openBatchLatches, completionCount, System.nanoTime()));
     openBatchLatches = new ArrayList<>();
   }
@@ -331,7 +343,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private void encodeInvocation(Invocation invocation) {
     fillRequest(invocation.operations, invocation.sweepKind, false);
     invocation.number = encoder.addInvocation(request);
-    openBatchLatches.add(invocation.recorded);
+    invocation.recorded = openBatchRecorded;
     int keySpaceIndex =
         invocation.sweepKind == SweepKind.NONE
             ? KeyRanges.findKeySpace(invocation.operations.getFirst().key())

@@ -4,7 +4,6 @@ import io.isoproof.api.MicroOperation;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.batch.InvocationCounts;
-import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.workload.ClusterShare;
 import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
@@ -18,10 +17,7 @@ import io.isoproof.workload.shape.TransactionMix;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -56,12 +52,14 @@ final class Worker {
 
   private final List<RetiredKeys> retiredKeysByKeySpace;
   private final LatencyEstimator transactionTime = new LatencyEstimator();
-  private final ArrayDeque<Invocation> invocations = new ArrayDeque<>();
-  private final Set<List<MicroOperation>> retirementReads =
-      Collections.newSetFromMap(new IdentityHashMap<>(2));
+  private final ArrayDeque<PlannedTransaction> plannedTransactions = new ArrayDeque<>();
   private long countSinceRetirementRead;
   private int failedReadCount;
   private boolean hasCommittedSinceRead;
+
+  /** An invocation whose keys were chosen at {@code invocationTotal} of their key space. */
+  private record PlannedTransaction(
+      Invocation invocation, int keySpaceIndex, long invocationTotal, boolean isRetirementRead) {}
 
   private Worker(
       WorkerContext context,
@@ -162,17 +160,19 @@ final class Worker {
               ? 0
               : createLookaheadRange(keySpace.getRotationPeriod(mix.liveKeyCount()))
                   .selectLookahead(context.log.getRecordingNanos(), transactionTime.getMeanNanos());
-      while (invocations.size() <= lookahead) {
-        invocations.add(context.log.addInvocation(generateOperations(mix), SweepKind.NONE));
+      while (plannedTransactions.size() <= lookahead) {
+        plannedTransactions.add(planTransaction(mix));
       }
       if (waitUntil(startNanos)) {
-        Invocation invocation = invocations.remove();
+        PlannedTransaction planned = plannedTransactions.remove();
         // The wait is no part of the transaction's time: it would lower the lookahead that ends it.
-        context.log.awaitRecorded(invocation);
+        context.log.awaitRecorded(planned.invocation());
         long callNanos = System.nanoTime();
+        Outcome outcome = session.runInvocation(planned.invocation());
+        scheduleRereads(planned, outcome);
         // Only the workload's commits count toward coverage, not those of the final probe.
-        if (runInvocation(invocation) == Outcome.OK) {
-          context.metrics.countWorkloadCommit(invocation);
+        if (outcome == Outcome.OK) {
+          context.metrics.countWorkloadCommit(planned.invocation());
         }
         transactionTime.addSample(
             Math.max(System.nanoTime() - callNanos, pacer.getCatchUpIntervalNanos()));
@@ -181,26 +181,29 @@ final class Worker {
     cancelInvocations();
   }
 
-  private Outcome runInvocation(Invocation invocation) throws InterruptedException {
-    Outcome outcome = session.runInvocation(invocation);
-    scheduleRereads(invocation.operations, outcome);
-    return outcome;
+  private PlannedTransaction planTransaction(TransactionMix mix) {
+    InvocationCounts counts = context.log.getInvocationCounts();
+    long total = counts.getTotal(mix.keySpaceIndex());
+    LongList retiredKeys =
+        ++countSinceRetirementRead >= MIN_RETIREMENT_READ_PERIOD
+            ? retiredKeysByKeySpace.get(mix.keySpaceIndex()).pollKeys(total)
+            : LongList.of();
+    boolean isRetirementRead = !retiredKeys.isEmpty();
+    if (isRetirementRead) {
+      countSinceRetirementRead = 0;
+    }
+    List<MicroOperation> operations =
+        isRetirementRead
+            ? TransactionGenerator.createReads(retiredKeys)
+            : generateOperations(mix, counts);
+    return new PlannedTransaction(
+        context.log.addInvocation(operations, SweepKind.NONE),
+        mix.keySpaceIndex(),
+        total,
+        isRetirementRead);
   }
 
-  private List<MicroOperation> generateOperations(TransactionMix mix) {
-    if (++countSinceRetirementRead >= MIN_RETIREMENT_READ_PERIOD) {
-      LongList keys =
-          retiredKeysByKeySpace
-              .get(mix.keySpaceIndex())
-              .pollKeys(getInvocationTotal(mix.keySpaceIndex()));
-      if (!keys.isEmpty()) {
-        countSinceRetirementRead = 0;
-        List<MicroOperation> reads = TransactionGenerator.createReads(keys);
-        retirementReads.add(reads);
-        return reads;
-      }
-    }
-    InvocationCounts counts = context.log.getInvocationCounts();
+  private List<MicroOperation> generateOperations(TransactionMix mix, InvocationCounts counts) {
     if (role.kind() == WorkerRoles.Kind.PAUSING) {
       Duration maxPause = Duration.ofMillis(Math.max(0, remainingMillis.getAsLong()));
       return context.generator.generatePausingOperations(
@@ -214,11 +217,11 @@ final class Worker {
   }
 
   /** A digest of the final sweep can stand only for a key that was read after its last append. */
-  private void scheduleRereads(List<MicroOperation> operations, Outcome outcome) {
-    int keySpaceIndex = KeyRanges.findKeySpace(operations.getFirst().key());
-    RetiredKeys retiredKeys = retiredKeysByKeySpace.get(keySpaceIndex);
-    long invocationTotal = getInvocationTotal(keySpaceIndex);
-    if (retirementReads.remove(operations)) {
+  private void scheduleRereads(PlannedTransaction planned, Outcome outcome) {
+    List<MicroOperation> operations = planned.invocation().operations;
+    RetiredKeys retiredKeys = retiredKeysByKeySpace.get(planned.keySpaceIndex());
+    long invocationTotal = getInvocationTotal(planned.keySpaceIndex());
+    if (planned.isRetirementRead()) {
       failedReadCount =
           outcome == Outcome.OK ? 0 : failedReadCount + (hasCommittedSinceRead ? 1 : 0);
       hasCommittedSinceRead = false;
@@ -227,9 +230,11 @@ final class Worker {
       }
     } else if (outcome != Outcome.FAIL) {
       hasCommittedSinceRead |= outcome == Outcome.OK;
-      for (MicroOperation operation : operations) {
-        if (operation instanceof MicroOperation.Append) {
-          retiredKeys.repeatIfDue(operation.key(), invocationTotal);
+      if (retiredKeys.canBeDue(planned.invocationTotal(), invocationTotal)) {
+        for (MicroOperation operation : operations) {
+          if (operation instanceof MicroOperation.Append) {
+            retiredKeys.repeatIfDue(operation.key(), invocationTotal);
+          }
         }
       }
     }
@@ -248,8 +253,10 @@ final class Worker {
   }
 
   private void cancelInvocations() {
-    invocations.forEach(context.log::addCancellation);
-    invocations.forEach(invocation -> scheduleRereads(invocation.operations, Outcome.FAIL));
-    invocations.clear();
+    for (PlannedTransaction planned : plannedTransactions) {
+      context.log.addCancellation(planned.invocation());
+      scheduleRereads(planned, Outcome.FAIL);
+    }
+    plannedTransactions.clear();
   }
 }

@@ -105,7 +105,8 @@ public final class EngineFixture implements AutoCloseable {
       assertThat(Varints.readInt(earlyResults)).isZero();
     }
     TransactionStep.Result result =
-        TransactionCodec.readResult(lastResultEarly ? earlyResults : reply, step);
+        TransactionCodec.readResult(
+            lastResultEarly ? earlyResults : reply, step.isLast(), step.countReads());
     pausedSnapshotIndex = isLast ? pausedSnapshotIndex : result.snapshotIndex();
     return switch (result.outcome()) {
       case WRITE_CONFLICT -> ABORTED;

@@ -2,14 +2,13 @@ package io.isoproof.databases.reference.client;
 
 import io.isoproof.api.Node;
 import io.isoproof.api.Transaction;
+import io.isoproof.databases.reference.protocol.TransactionCodec;
 import io.isoproof.databases.reference.protocol.TransactionStep;
+import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +28,18 @@ final class PendingTransaction {
   private final Transaction transaction;
   private final TransactionStep step;
   private final Duration timeout;
+  private final int readCount;
+  private final Thread worker = Thread.currentThread();
   private final AtomicReference<State> state = new AtomicReference<>(State.QUEUED);
-  private final CompletableFuture<Result> result = new CompletableFuture<>();
+  private volatile @Nullable Result result;
   private volatile Node contactedNode;
 
+  /** Call this on the worker's thread. */
   PendingTransaction(Transaction transaction, TransactionStep step, Duration timeout) {
     this.step = step;
     this.transaction = transaction;
     this.timeout = timeout;
+    readCount = step.countReads();
     contactedNode = transaction.getNode();
   }
 
@@ -65,35 +68,56 @@ final class PendingTransaction {
   }
 
   boolean hasResult() {
-    return result.isDone();
+    return result != null;
   }
 
-  void reportReply(TransactionStep.Result reply) {
-    switch (reply.outcome()) {
-      case SUCCESS -> result.complete(new Result(null, reply));
-      case WRITE_CONFLICT -> reportError(ErrorCode.WRITE_CONFLICT);
-      case SNAPSHOT_UNAVAILABLE -> reportError(ErrorCode.SNAPSHOT_UNAVAILABLE);
+  /** Reads the result from {@code input}. The worker sees it after {@link #resumeWorker}. */
+  void readResult(ByteBuf input) {
+    TransactionStep.Result reply = TransactionCodec.readResult(input, step.isLast(), readCount);
+    result =
+        switch (reply.outcome()) {
+          case SUCCESS -> new Result(null, reply);
+          case WRITE_CONFLICT -> new Result(ErrorCode.WRITE_CONFLICT, null);
+          case SNAPSHOT_UNAVAILABLE -> new Result(ErrorCode.SNAPSHOT_UNAVAILABLE, null);
+        };
+  }
+
+  void resumeWorker() {
+    if (state.get() != State.ABANDONED) {
+      LockSupport.unpark(worker);
     }
   }
 
+  /** Resumes the worker, with {@code error} unless the step has a result. */
   void reportError(ErrorCode error) {
-    result.complete(new Result(error, null));
+    if (result == null) {
+      result = new Result(error, null);
+    }
+    resumeWorker();
   }
 
   /** Waits on the worker's thread. */
-  TransactionStep.Result awaitSuccess() throws StoreException, InterruptedException {
-    Result received = awaitResult();
+  TransactionStep.Result awaitSuccess(Alarm alarm, long deadlineNanos)
+      throws StoreException, InterruptedException {
+    Result received = awaitResult(alarm, deadlineNanos);
     if (received.error() != null) {
       throw new StoreException(received.error());
     }
     return Objects.requireNonNull(received.reply());
   }
 
-  private Result awaitResult() throws InterruptedException {
+  private Result awaitResult(Alarm alarm, long deadlineNanos) throws InterruptedException {
     try {
-      return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException | ExecutionException e) {
-      return new Result(stopWaiting() ? ErrorCode.TIMEOUT : ErrorCode.NO_LEADER, null);
+      Result received;
+      while ((received = result) == null) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+        if (!alarm.parkUntil(deadlineNanos)) {
+          return new Result(stopWaiting() ? ErrorCode.TIMEOUT : ErrorCode.NO_LEADER, null);
+        }
+      }
+      return received;
     } finally {
       stopWaiting();
     }

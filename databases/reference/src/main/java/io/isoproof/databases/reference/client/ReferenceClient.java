@@ -9,8 +9,17 @@ import io.isoproof.databases.reference.protocol.TransactionStep;
 import java.time.Duration;
 import java.util.List;
 
-/** One worker's view of the process's shared connections. It has no state of its own. */
-record ReferenceClient(TransactionSender sender, Duration timeout) implements Client {
+/** One worker's view of the process's shared connections. Owned by that worker. */
+final class ReferenceClient implements Client {
+  private final TransactionSender sender;
+  private final Duration timeout;
+  private final Alarm alarm = new Alarm();
+
+  ReferenceClient(TransactionSender sender, Duration timeout) {
+    this.sender = sender;
+    this.timeout = timeout;
+  }
+
   @Override
   public void executeTransaction(Transaction transaction)
       throws StoreException, InterruptedException {
@@ -39,11 +48,9 @@ record ReferenceClient(TransactionSender sender, Duration timeout) implements Cl
   private long executeStep(
       Transaction transaction, TransactionStep step, int startIndex, long deadlineNanos)
       throws StoreException, InterruptedException {
-    PendingTransaction pending =
-        new PendingTransaction(
-            transaction, step, Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime())));
+    PendingTransaction pending = new PendingTransaction(transaction, step, timeout);
     sender.enqueueTransaction(pending);
-    TransactionStep.Result result = pending.awaitSuccess();
+    TransactionStep.Result result = pending.awaitSuccess(alarm, deadlineNanos);
     int listIndex = 0;
     for (int index = 0; index < step.operations().size(); index++) {
       if (step.operations().get(index) instanceof MicroOperation.Read read) {

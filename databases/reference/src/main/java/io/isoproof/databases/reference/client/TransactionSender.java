@@ -22,6 +22,7 @@ final class TransactionSender implements AutoCloseable {
   /** One reply resumes many workers. This delay puts their next transactions in one packet. */
   private static final long LINGER_NANOS = 100_000;
 
+  private static final int INITIAL_REQUEST_CAPACITY = 2 << 10;
   private static final int TARGET_REQUEST_LENGTH = 16 << 10;
 
   /** Pacing delays a transaction by at most this share of its timeout. */
@@ -77,7 +78,7 @@ final class TransactionSender implements AutoCloseable {
   /** Returns a latch that opens when the request has a reply or has failed. */
   private CountDownLatch sendRequest(NodeConnection leader, PendingTransaction first) {
     List<PendingTransaction> transactions = new ArrayList<>();
-    ByteBuf body = Unpooled.buffer();
+    ByteBuf body = Unpooled.buffer(INITIAL_REQUEST_CAPACITY);
     PendingTransaction next = first;
     while (next != null) {
       if (next.markSent(leader.getNode())) {
@@ -108,10 +109,7 @@ final class TransactionSender implements AutoCloseable {
   private byte handleReply(
       NodeConnection leader, List<PendingTransaction> transactions, NodeConnection.Reply reply) {
     switch (reply.result()) {
-      case Frames.OK ->
-          transactions.stream()
-              .filter(transaction -> !transaction.hasResult())
-              .forEach(transaction -> deliverResult(transaction, reply.body()));
+      case Frames.OK -> deliverResults(transactions, reply.body());
       case Frames.NOT_LEADER -> {
         // The only retry: this node states that it executed none of the transactions.
         locator.invalidateLeader(leader);
@@ -127,13 +125,24 @@ final class TransactionSender implements AutoCloseable {
     return reply.result();
   }
 
-  private static void deliverEarlyResults(List<PendingTransaction> transactions, ByteBuf results) {
-    while (results.isReadable()) {
-      deliverResult(transactions.get(Varints.readInt(results)), results);
+  /** Resumes the workers together, because a carrier thread sleeps between slower wake-ups. */
+  private static void deliverResults(List<PendingTransaction> transactions, ByteBuf results) {
+    List<PendingTransaction> answered = new ArrayList<>(transactions.size());
+    for (PendingTransaction transaction : transactions) {
+      if (!transaction.hasResult()) {
+        transaction.readResult(results);
+        answered.add(transaction);
+      }
     }
+    answered.forEach(PendingTransaction::resumeWorker);
   }
 
-  private static void deliverResult(PendingTransaction transaction, ByteBuf results) {
-    transaction.reportReply(TransactionCodec.readResult(results, transaction.getStep()));
+  private static void deliverEarlyResults(List<PendingTransaction> transactions, ByteBuf results) {
+    List<PendingTransaction> answered = new ArrayList<>();
+    while (results.isReadable()) {
+      answered.add(transactions.get(Varints.readInt(results)));
+      answered.getLast().readResult(results);
+    }
+    answered.forEach(PendingTransaction::resumeWorker);
   }
 }

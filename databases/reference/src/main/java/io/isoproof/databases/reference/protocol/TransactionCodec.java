@@ -5,7 +5,6 @@ import io.isoproof.api.Query;
 import io.isoproof.api.ReadPattern;
 import io.isoproof.databases.reference.protocol.TransactionStep.Outcome;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +28,10 @@ public final class TransactionCodec {
 
   private static final List<ReadPattern> PATTERNS = List.of(ReadPattern.values());
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+
+  private static final int SCRATCH_LENGTH = 1_024;
+  private static final ThreadLocal<long[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new long[SCRATCH_LENGTH]);
 
   private TransactionCodec() {}
 
@@ -91,25 +94,27 @@ public final class TransactionCodec {
     output.writeBytes(encodedElements);
   }
 
-  public static TransactionStep.Result readResult(ByteBuf input, TransactionStep step) {
+  public static TransactionStep.Result readResult(
+      ByteBuf input, boolean isLastStep, int readCount) {
     Outcome outcome = OUTCOMES.get(input.readByte());
     if (outcome != Outcome.SUCCESS) {
       return new TransactionStep.Result(outcome, TransactionStep.NO_SNAPSHOT, List.of());
     }
-    long snapshotIndex = step.isLast() ? TransactionStep.NO_SNAPSHOT : Varints.readLong(input);
-    List<long[]> lists = new ArrayList<>(step.operations().size());
-    for (MicroOperation operation : step.operations()) {
-      if (operation instanceof MicroOperation.Read) {
-        lists.add(readList(input));
-      }
+    long snapshotIndex = isLastStep ? TransactionStep.NO_SNAPSHOT : Varints.readLong(input);
+    List<long[]> lists = new ArrayList<>(readCount);
+    for (int index = 0; index < readCount; index++) {
+      lists.add(readList(input));
     }
     return new TransactionStep.Result(outcome, snapshotIndex, lists);
   }
 
   /** Decodes from an array, because a buffer checks its bounds and its references for each byte. */
   private static long[] readList(ByteBuf input) {
-    byte[] bytes = ByteBufUtil.getBytes(input.readSlice(Varints.readInt(input)));
-    return decodeElements(bytes, 0, bytes.length, new long[bytes.length]);
+    int length = Objects.checkIndex(Varints.readInt(input), input.readableBytes() + 1);
+    byte[] bytes = new byte[length];
+    input.readBytes(bytes);
+    long[] scratch = length <= SCRATCH_LENGTH ? SCRATCH.get() : new long[length];
+    return decodeElements(bytes, 0, length, scratch);
   }
 
   /**

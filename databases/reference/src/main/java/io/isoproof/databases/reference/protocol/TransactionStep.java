@@ -29,6 +29,14 @@ public record TransactionStep(List<MicroOperation> operations, long snapshotInde
    */
   public record Result(Outcome outcome, long snapshotIndex, List<long[]> lists) {}
 
+  public int countReads() {
+    int readCount = 0;
+    for (int index = 0; index < operations.size(); index++) {
+      readCount += operations.get(index) instanceof MicroOperation.Read ? 1 : 0;
+    }
+    return readCount;
+  }
+
   public boolean isFirst() {
     return snapshotIndex == NO_SNAPSHOT;
   }

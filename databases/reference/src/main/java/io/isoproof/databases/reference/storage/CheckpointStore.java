@@ -146,7 +146,7 @@ public final class CheckpointStore implements AutoCloseable {
         startPosition, new Long2ObjectOpenHashMap<>(sortedKeys, readElements(sortedKeys)));
   }
 
-  private DocumentPage readPage(long pageNumber) {
+  DocumentPage readPage(long pageNumber) {
     try {
       byte[] record = database.get(readOptions, encodeLong(pageNumber));
       return record == null ? DocumentPage.EMPTY : new DocumentPage(record);

@@ -1,38 +1,54 @@
 package io.isoproof.databases.reference.storage;
 
 import io.isoproof.databases.reference.protocol.Varints;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The versions of one list. Lists only grow, so each version is a prefix of the encoded elements.
- * Guarded like its {@link DocumentStore}.
+ * Most reads need the last version, and touch only this object and {@code elements}. Guarded like
+ * its {@link DocumentStore}.
  */
 final class Document {
-  private final ByteBuf elements;
-  private final LongArrayList commitIndexes = new LongArrayList();
-  private final IntArrayList previousLengths = new IntArrayList();
+  private static final int INITIAL_FREE_BYTES = 48;
+  private static final int INITIAL_VERSION_COUNT = 8;
+
+  private byte[] elements;
+  private int length;
+
+  /** For each append, its commit index and then the previous {@code length}. */
+  private long[] versions = new long[2 * INITIAL_VERSION_COUNT];
+
+  private int versionCount;
+  private long lastCommitIndex = Long.MIN_VALUE;
 
   /** Creates a document whose oldest version is {@code checkpointedElements}. */
   Document(ByteBuffer checkpointedElements) {
-    elements = Unpooled.buffer(checkpointedElements.remaining()).writeBytes(checkpointedElements);
+    length = checkpointedElements.remaining();
+    elements = new byte[length + INITIAL_FREE_BYTES];
+    checkpointedElements.get(elements, 0, length);
   }
 
   void appendElement(long value, long commitIndex) {
-    commitIndexes.add(commitIndex);
-    previousLengths.add(elements.writerIndex());
-    Varints.writeLong(elements, value);
+    if (2 * versionCount == versions.length) {
+      versions = Arrays.copyOf(versions, 2 * versions.length);
+    }
+    versions[2 * versionCount] = commitIndex;
+    versions[2 * versionCount + 1] = length;
+    versionCount++;
+    lastCommitIndex = commitIndex;
+    if (length + Varints.MAX_LENGTH > elements.length) {
+      elements = Arrays.copyOf(elements, 2 * elements.length);
+    }
+    length = Varints.writeLong(elements, length, value);
   }
 
   long getFirstCommitIndex() {
-    return commitIndexes.getLong(0);
+    return versions[0];
   }
 
   boolean isModifiedAfter(long logIndex) {
-    return !commitIndexes.isEmpty() && commitIndexes.topLong() > logIndex;
+    return lastCommitIndex > logIndex;
   }
 
   /**
@@ -40,12 +56,14 @@ final class Document {
    * change it.
    */
   ByteBuffer getVersion(long snapshotIndex) {
-    int length = elements.writerIndex();
-    for (int index = commitIndexes.size() - 1;
-        index >= 0 && commitIndexes.getLong(index) > snapshotIndex;
-        index--) {
-      length = previousLengths.getInt(index);
+    int versionLength = length;
+    if (isModifiedAfter(snapshotIndex)) {
+      for (int index = versionCount - 1;
+          index >= 0 && versions[2 * index] > snapshotIndex;
+          index--) {
+        versionLength = (int) versions[2 * index + 1];
+      }
     }
-    return ByteBuffer.wrap(elements.array(), 0, length);
+    return ByteBuffer.wrap(elements, 0, versionLength);
   }
 }

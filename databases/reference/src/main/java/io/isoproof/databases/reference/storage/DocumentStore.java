@@ -16,9 +16,17 @@ import java.util.Map;
  */
 public final class DocumentStore {
   private static final int MAX_APPENDS_PER_CHECKPOINT = 500_000;
+  private static final int MAX_CACHED_PAGE_COUNT = 4_096;
 
   private final CheckpointStore checkpoints;
   private final Long2ObjectMap<Document> recentDocuments = new Long2ObjectOpenHashMap<>();
+
+  /**
+   * Pages of the last checkpoints, in which new keys are looked up. A checkpoint changes only
+   * documents that are in memory, so a page stays valid for all others until the next eviction.
+   */
+  private final Long2ObjectMap<DocumentPage> cachedPages = new Long2ObjectOpenHashMap<>();
+
   private LogPosition appliedPosition;
   private long oldestSnapshotIndex;
   private long appendsSinceCheckpoint;
@@ -47,7 +55,16 @@ public final class DocumentStore {
       return document.getVersion(snapshotIndex);
     }
     ByteBuffer elements = prefetched.elements().get(key);
-    return elements == null ? checkpoints.readElements(key) : elements.duplicate();
+    return elements == null ? readCheckpointedVersion(key) : elements.duplicate();
+  }
+
+  private ByteBuffer readCheckpointedVersion(long key) {
+    if (cachedPages.size() >= MAX_CACHED_PAGE_COUNT) {
+      cachedPages.clear();
+    }
+    return cachedPages
+        .computeIfAbsent(DocumentPage.findPageNumber(key), checkpoints::readPage)
+        .getElements(key);
   }
 
   /** Like {@link #readVersion}, from the secondary index alone. */
@@ -121,7 +138,7 @@ public final class DocumentStore {
   private void appendToDocument(long key, long value) {
     Document document = recentDocuments.get(key);
     if (document == null) {
-      document = new Document(checkpoints.readElements(key));
+      document = new Document(readCheckpointedVersion(key));
       recentDocuments.put(key, document);
     }
     document.appendElement(value, appliedPosition.index());
@@ -152,6 +169,7 @@ public final class DocumentStore {
         entries.remove();
       }
     }
+    cachedPages.clear();
     oldestSnapshotIndex = checkpointIndex; // An evicted document keeps only its last version.
     appendsSinceCheckpoint = 0;
     return new Checkpoint(appliedPosition, modified);
@@ -160,6 +178,7 @@ public final class DocumentStore {
   /** Discards everything that the last checkpoint does not contain. */
   public void resetToCheckpoint() {
     recentDocuments.clear();
+    cachedPages.clear();
     appliedPosition = checkpoints.getPosition();
     oldestSnapshotIndex = appliedPosition.index();
   }

@@ -2,6 +2,7 @@ package io.isoproof.databases.reference.transaction;
 
 import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
+import io.isoproof.databases.reference.protocol.TransactionStep;
 import io.isoproof.databases.reference.protocol.Varints;
 import io.isoproof.databases.reference.storage.BucketIndex;
 import io.isoproof.databases.reference.storage.Checkpoint;
@@ -11,6 +12,8 @@ import io.isoproof.databases.reference.storage.PrefetchedDocuments;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -68,22 +71,21 @@ public final class TransactionEngine {
   public CompletableFuture<Void> executeTransactions(
       long leaderTerm, ByteBuf input, ByteBuf output, Consumer<ByteBuf> earlyResultListener) {
     List<TransactionRequest> transactions = new ArrayList<>();
+    LongList bulkKeys = new LongArrayList();
     while (input.isReadable()) {
-      transactions.add(new TransactionRequest(TransactionCodec.readStep(input)));
-    }
-    long[] bulkKeys =
-        transactions.stream()
-            .map(TransactionRequest::getOperations)
-            .filter(operations -> operations.size() >= BULK_OPERATION_COUNT)
-            .flatMap(List::stream)
+      TransactionStep step = TransactionCodec.readStep(input);
+      transactions.add(new TransactionRequest(step));
+      if (step.operations().size() >= BULK_OPERATION_COUNT) {
+        step.operations().stream()
             .filter(MicroOperation.Read.class::isInstance)
-            .mapToLong(MicroOperation::key)
-            .toArray();
-    if (bulkKeys.length == 0) {
+            .forEach(read -> bulkKeys.add(read.key()));
+      }
+    }
+    if (bulkKeys.isEmpty()) {
       return executeInOpenBatch(
           leaderTerm, transactions, PrefetchedDocuments.NONE, output, earlyResultListener);
     }
-    return CompletableFuture.supplyAsync(() -> documents.prefetchDocuments(bulkKeys))
+    return CompletableFuture.supplyAsync(() -> documents.prefetchDocuments(bulkKeys.toLongArray()))
         .thenCompose(
             prefetched ->
                 executeInOpenBatch(

@@ -10,10 +10,11 @@ import java.util.List;
 /** A step of a transaction as the leader received it. Immutable, and compared by identity. */
 public final class TransactionRequest {
   private final TransactionStep step;
-  private final List<MicroOperation.Append> appends = new ArrayList<>();
+  private final List<MicroOperation.Append> appends;
 
   TransactionRequest(TransactionStep step) {
     this.step = step;
+    appends = new ArrayList<>(step.operations().size());
     for (MicroOperation operation : step.operations()) {
       if (operation instanceof MicroOperation.Append append) {
         appends.add(append);

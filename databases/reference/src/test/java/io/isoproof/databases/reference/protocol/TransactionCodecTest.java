@@ -6,7 +6,6 @@ import io.isoproof.api.MicroOperation.Read;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.HexFormat;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,11 +19,7 @@ class TransactionCodecTest {
     TransactionCodec.writeList(result, Unpooled.wrappedBuffer(new byte[] {8}));
 
     assertThat(
-            TransactionCodec.readResult(
-                    result,
-                    new TransactionStep(
-                        List.of(new Read(1), new Read(2)), TransactionStep.NO_SNAPSHOT, true))
-                .lists())
+            TransactionCodec.readResult(result, /* isLastStep= */ true, /* readCount= */ 2).lists())
         .containsExactly(new long[] {7, Read.CORRUPT_ELEMENT}, new long[] {8});
   }
 }
