@@ -1,5 +1,6 @@
 package io.isoproof.agent;
 
+import java.util.concurrent.locks.LockSupport;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Heartbeat;
@@ -28,8 +29,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,9 +51,6 @@ public final class Agent implements AutoCloseable {
   private final Transport transport;
   private final AgentService service;
   private final CellMembership membership;
-  private final ScheduledExecutorService timers =
-      Executors.newScheduledThreadPool(
-          4, Thread.ofPlatform().daemon().name("agent-timer").factory());
   private final Set<Connection> cellConnections = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
@@ -154,16 +150,20 @@ public final class Agent implements AutoCloseable {
     }
   }
 
+  /** A scheduled thread pool would wake two threads for each execution. */
   private void scheduleTask(Runnable task) {
-    Runnable guardedTask =
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException e) {
-            LOGGER.error("A periodic task failed", e);
-          }
-        };
-    var _ = timers.scheduleWithFixedDelay(guardedTask, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    Thread.ofPlatform().daemon().name("agent-timer").start(() -> repeatTask(task));
+  }
+
+  private void repeatTask(Runnable task) {
+    while (!closed) {
+      try {
+        task.run();
+      } catch (RuntimeException e) {
+        LOGGER.error("A periodic task failed", e);
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
+    }
   }
 
   /**
@@ -242,7 +242,6 @@ public final class Agent implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    timers.shutdown();
     try {
       membership.close();
     } catch (IOException e) {

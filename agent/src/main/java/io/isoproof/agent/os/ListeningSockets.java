@@ -1,7 +1,14 @@
 package io.isoproof.agent.os;
 
+import java.io.InputStreamReader;
+import java.io.InputStream;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.function.Predicate;
+import java.io.FileInputStream;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.io.BufferedReader;
 import java.io.File;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,18 +26,18 @@ public record ListeningSockets(Set<String> linkTargets) {
   private static final String UDP_UNCONNECTED_STATE = "07";
   private static final String UNIX_LISTEN_FLAGS = "00010000";
 
+  /** The kernel searches its hash table until it has filled a read. */
+  private static final int MAX_READ_BYTES = 512;
+
   /**
    * Returns the TCP sockets in the namespace of {@code pid} whose port passes {@code isSelected}.
    */
   public static ListeningSockets findTcpSockets(long pid, IntPredicate isSelected) {
-    Set<String> linkTargets = new HashSet<>();
-    for (String table : List.of("tcp", "tcp6")) {
-      readRows(pid, table)
-          .filter(fields -> fields[3].equals(TCP_LISTEN_STATE))
-          .filter(fields -> isSelected.test(parseLocalPort(fields)))
-          .forEach(fields -> linkTargets.add(formatLinkTarget(fields[9])));
-    }
-    return new ListeningSockets(linkTargets);
+    return new ListeningSockets(
+        readListeningTcpRows(pid)
+            .filter(fields -> isSelected.test(parseLocalPort(fields)))
+            .map(fields -> formatLinkTarget(fields[9]))
+            .collect(Collectors.toSet()));
   }
 
   /**
@@ -40,18 +47,16 @@ public record ListeningSockets(Set<String> linkTargets) {
   public static Map<String, Integer> findPortsBySocket(long pid) {
     int[] ephemeralRange =
         ProcessEntry.readText(new File("/proc/sys/net/ipv4/ip_local_port_range")).stream()
-            .flatMap(text -> Stream.of(text.strip().split("\\s+", -1)))
+            .flatMap(text -> ProcessEntry.WHITESPACE.splitAsStream(text.strip()))
             .mapToInt(Integer::parseInt)
             .toArray();
     IntPredicate isEphemeral =
         port ->
             ephemeralRange.length == 2 && port >= ephemeralRange[0] && port <= ephemeralRange[1];
     return Stream.concat(
-            Stream.of("tcp", "tcp6")
-                .flatMap(table -> readRows(pid, table))
-                .filter(fields -> fields[3].equals(TCP_LISTEN_STATE)),
+readListeningTcpRows(pid),
             Stream.of("udp", "udp6")
-                .flatMap(table -> readRows(pid, table))
+                .flatMap(table -> readRows(pid, table, _ -> true))
                 .filter(fields -> fields[3].equals(UDP_UNCONNECTED_STATE))
                 .filter(fields -> !isEphemeral.test(parseLocalPort(fields))))
         .collect(
@@ -67,17 +72,41 @@ public record ListeningSockets(Set<String> linkTargets) {
 
   public static ListeningSockets findUnixSockets(long pid) {
     return new ListeningSockets(
-        readRows(pid, "unix")
+        readRows(pid, "unix", _ -> true)
             .filter(fields -> fields.length > 6 && fields[3].equals(UNIX_LISTEN_FLAGS))
             .map(fields -> formatLinkTarget(fields[6]))
             .collect(Collectors.toSet()));
   }
 
-  private static Stream<String[]> readRows(long pid, String table) {
-    return ProcessEntry.readText(new File("/proc/" + pid + "/net/" + table)).stream()
-        .flatMap(String::lines)
-        .skip(1)
-        .map(line -> line.strip().split(" +", -1));
+  /** The kernel lists these before the connections, which may be many thousands. */
+  private static Stream<String[]> readListeningTcpRows(long pid) {
+    return Stream.of("tcp", "tcp6")
+        .flatMap(table -> readRows(pid, table, fields -> fields[3].equals(TCP_LISTEN_STATE)));
+  }
+
+  /** Returns the rows before the first one that fails {@code isIncluded}. */
+  private static Stream<String[]> readRows(long pid, String table, Predicate<String[]> isIncluded) {
+    try (BufferedReader reader =
+        new BufferedReader(new InputStreamReader(openTable(pid, table), ISO_8859_1))) {
+      return reader
+          .lines()
+          .skip(1)
+          .map(line -> ProcessEntry.WHITESPACE.split(line.strip(), -1))
+          .takeWhile(isIncluded)
+          .toList()
+          .stream();
+    } catch (IOException | UncheckedIOException _) {
+      return Stream.empty(); // The process has exited, or the kernel lacks the protocol.
+    }
+  }
+
+  private static InputStream openTable(long pid, String table) throws IOException {
+    return new FileInputStream("/proc/" + pid + "/net/" + table) {
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        return super.read(bytes, offset, Math.min(length, MAX_READ_BYTES));
+      }
+    };
   }
 
   private static String formatLinkTarget(String inode) {

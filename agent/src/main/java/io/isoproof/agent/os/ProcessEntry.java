@@ -1,5 +1,6 @@
 package io.isoproof.agent.os;
 
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
@@ -30,10 +31,16 @@ public record ProcessEntry(
     long startTicks) {
   private static final File PROC = new File("/proc");
   private static final long MILLIS_PER_TICK = 10;
+  static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
   /** Returns every live process. */
   public static List<ProcessEntry> readAll() {
     return readDirectory(PROC);
+  }
+
+  /** Returns the ID of every process, including zombies. */
+  static Set<Long> listIds() {
+    return streamIds(PROC).map(Long::valueOf).collect(Collectors.toSet());
   }
 
   /** Returns the process {@code pid}, unless it has exited. */
@@ -47,7 +54,12 @@ public record ProcessEntry(
 
   /** Returns whether this process, and not a later one with its ID, is alive now. */
   public boolean isAlive() {
-    return find(pid).filter(this::isSameProcess).isPresent();
+    return reread().isPresent();
+  }
+
+  /** Returns the current entry of this process, unless it has exited. */
+  public Optional<ProcessEntry> reread() {
+    return find(pid).filter(this::isSameProcess);
   }
 
   public boolean isSameProcess(@Nullable ProcessEntry other) {
@@ -152,15 +164,19 @@ public record ProcessEntry(
     return readText(new File(PROC, pid + "/status")).stream()
         .flatMap(String::lines)
         .filter(line -> line.startsWith(label))
-        .map(line -> line.split("\\s+", -1)[1])
+        .map(line -> WHITESPACE.split(line, -1)[1])
         .findFirst();
   }
 
   private static List<ProcessEntry> readDirectory(File directory) {
-    return Stream.of(Objects.requireNonNullElse(directory.list(), new String[0]))
-        .filter(name -> Character.isDigit(name.charAt(0)))
+    return streamIds(directory)
         .flatMap(name -> readStat(new File(directory, name + "/stat")).stream())
         .toList();
+  }
+
+  private static Stream<String> streamIds(File directory) {
+    return Stream.of(Objects.requireNonNullElse(directory.list(), new String[0]))
+        .filter(name -> Character.isDigit(name.charAt(0)));
   }
 
   private static Optional<ProcessEntry> readStat(File file) {

@@ -1,5 +1,6 @@
 package io.isoproof.agent.process;
 
+import io.isoproof.agent.os.ProcessTable;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessSet;
 import io.isoproof.agent.protocol.ProcessStatus;
@@ -13,15 +14,16 @@ import java.util.List;
 final class UsageSampler {
   private static final Duration MAX_SCAN_AGE = Duration.ofMillis(900);
 
+  private final ProcessTable processes = new ProcessTable();
   private List<ProcessEntry> table = List.of();
   private long scanNanos;
 
   synchronized ProcessStatus describeProcess(ProcessRecord process, long pid, ProcessSet tree) {
     if (table.isEmpty() || System.nanoTime() - scanNanos > MAX_SCAN_AGE.toNanos()) {
-      table = ProcessEntry.readAll();
+      table = processes.scanProcesses();
       scanNanos = System.nanoTime();
     }
-    List<ProcessEntry> members = process.expectsProcess() ? tree.findMembers(table) : List.of();
+    List<ProcessEntry> members = process.expectsProcess() ? tree.findMembers(table).stream().flatMap(member -> member.reread().stream()).toList() : List.of();
     return process.createStatus(
         pid,
         members.stream()

@@ -40,6 +40,7 @@ final class ActiveRun {
   record Attachment(CoordinatorLink link, long epoch, boolean resumesEndedRun) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveRun.class);
+  private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration FAULT_WATCH_INTERVAL = Duration.ofMillis(500);
   private static final Duration ABORT_INTERVAL = Duration.ofMillis(500);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
@@ -64,6 +65,7 @@ final class ActiveRun {
   private final FaultStateMachine faults;
   private final ReadWriteLock lifetimeLock = new ReentrantReadWriteLock();
   private volatile long lastContactMillis;
+  private volatile long nextLogPollMillis = Long.MIN_VALUE;
   private volatile long nextFaultWatchMillis = Long.MIN_VALUE;
   private volatile @Nullable List<FaultStatus> finalFaults;
 
@@ -279,8 +281,11 @@ final class ActiveRun {
   }
 
   void followLogs() {
-    if (runHost.pollLogs()) {
-      reportSender.requestReport();
+    if (host.getClockMillis() >= nextLogPollMillis) {
+      nextLogPollMillis = host.getClockMillis() + LOG_POLL_INTERVAL.toMillis();
+      if (runHost.pollLogs()) {
+        reportSender.requestReport();
+      }
     }
   }
 
