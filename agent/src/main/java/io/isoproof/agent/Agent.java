@@ -1,6 +1,5 @@
 package io.isoproof.agent;
 
-import java.util.concurrent.locks.LockSupport;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Heartbeat;
@@ -30,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,18 +1,19 @@
 package io.isoproof.agent.os;
 
-import java.io.InputStreamReader;
-import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.function.Predicate;
-import java.io.FileInputStream;
-import java.io.UncheckedIOException;
-import java.io.IOException;
+
 import java.io.BufferedReader;
 import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -54,7 +55,7 @@ public record ListeningSockets(Set<String> linkTargets) {
         port ->
             ephemeralRange.length == 2 && port >= ephemeralRange[0] && port <= ephemeralRange[1];
     return Stream.concat(
-readListeningTcpRows(pid),
+            readListeningTcpRows(pid),
             Stream.of("udp", "udp6")
                 .flatMap(table -> readRows(pid, table, _ -> true))
                 .filter(fields -> fields[3].equals(UDP_UNCONNECTED_STATE))

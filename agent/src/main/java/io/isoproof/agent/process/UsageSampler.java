@@ -1,8 +1,8 @@
 package io.isoproof.agent.process;
 
-import io.isoproof.agent.os.ProcessTable;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessSet;
+import io.isoproof.agent.os.ProcessTable;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.ProcessStatus.State;
 import io.isoproof.agent.protocol.Role;
@@ -23,7 +23,10 @@ final class UsageSampler {
       table = processes.scanProcesses();
       scanNanos = System.nanoTime();
     }
-    List<ProcessEntry> members = process.expectsProcess() ? tree.findMembers(table).stream().flatMap(member -> member.reread().stream()).toList() : List.of();
+    List<ProcessEntry> members =
+        process.expectsProcess()
+            ? tree.findMembers(table).stream().flatMap(member -> member.reread().stream()).toList()
+            : List.of();
     return process.createStatus(
         pid,
         members.stream()

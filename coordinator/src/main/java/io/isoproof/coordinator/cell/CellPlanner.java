@@ -23,8 +23,8 @@ public record CellPlanner(RunManifest manifest, List<AgentDescription> agents, i
   /** What one coordinator on one core serves well (journal/cells.md). */
   private static final int AGENTS_PER_CELL = 100;
 
-  /** Three quarters of the rate at which a recorder on one core has no idle time. */
-  private static final int MAX_RATE_PER_CELL = 60_000;
+  /** What recorders on one core each sustain (journal/placement.md). */
+  private static final int MAX_RATE_PER_CELL = 210_000;
 
   /** A coordinator listens on the port of the last possible recorder. */
   private static final int COORDINATOR_PORT_OFFSET = RecorderGroup.MAX_RECORDER_COUNT - 1;

@@ -40,6 +40,9 @@ public final class PlacementPlanner {
 
   private static final int MIN_RECORDER_LOAD = 3;
 
+  /** A cluster's workers use a quarter of the CPU time of its nodes (journal/placement.md). */
+  private static final int NODES_PER_WORKER_LOAD = 4;
+
   private final TestConfiguration configuration;
   private final List<AgentDescription> agents;
   private final int missingAgentCount;
@@ -80,6 +83,12 @@ public final class PlacementPlanner {
     }
     List<Location> recorders = placeRecorders(separateRecorders);
     requireCheckerAgent(recorders);
+    if (estimateLoad(Role.WORKER) > 1) {
+      // Larger loads come first. The processes are placed later, on the agents with fewer nodes.
+      for (int index = 0; index < configuration.workload().processCount(); index++) {
+        var _ = placeProcess(Role.WORKER);
+      }
+    }
     return new Placement(
         recorders, configuration.database().managesNodes() ? placeNodes(portsPerNode) : List.of());
   }
@@ -132,14 +141,20 @@ public final class PlacementPlanner {
   }
 
   public void addLoad(String agentName, Role role) {
-    int processCount =
-        configuration.database().nodeCount() * configuration.database().countClusters()
-            + configuration.workload().processCount();
-    int load =
-        role == Role.RECORDER
-            ? Math.max(MIN_RECORDER_LOAD, processCount / PROCESSES_PER_RECORDER_LOAD)
-            : 1;
-    loadByAgent.merge(agentName, load, Integer::sum);
+    loadByAgent.merge(agentName, estimateLoad(role), Integer::sum);
+  }
+
+  /** Returns the load of one process, as a multiple of a node's. */
+  private int estimateLoad(Role role) {
+    int nodeCount = configuration.database().nodeCount() * configuration.database().countClusters();
+    int workerProcessCount = configuration.workload().processCount();
+    return switch (role) {
+      case RECORDER ->
+          Math.max(
+              MIN_RECORDER_LOAD, (nodeCount + workerProcessCount) / PROCESSES_PER_RECORDER_LOAD);
+      case WORKER -> Math.max(1, nodeCount / (NODES_PER_WORKER_LOAD * workerProcessCount));
+      default -> 1;
+    };
   }
 
   /** Places one process, or returns empty if no agent allows {@code role}. */

@@ -68,6 +68,31 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void agentWithTheWorkersOfAWholeClusterGetsFewerNodes() {
+    addAgents("log", 3, List.of(Role.RECORDER, Role.CHECKER));
+    addAgents("machine", 88, List.of(Role.NODE, Role.WORKER));
+    var configuration =
+        FakePlugin.createConfiguration(
+            "database.nodes=9", "database.clusters=32", "workload.workers=19200");
+    Placement placement = new PlacementPlanner(configuration, agents).planPlacement(true, 3);
+    PlacementPlanner workerPlanner = new PlacementPlanner(configuration, agents);
+    workerPlanner.addPlacement(placement);
+
+    List<String> workerAgents =
+        Stream.generate(() -> workerPlanner.placeProcess(Role.WORKER).orElseThrow().name())
+            .limit(32)
+            .toList();
+
+    assertThat(workerAgents).doesNotHaveDuplicates();
+    assertThat(
+            placement.nodes().stream()
+                .collect(Collectors.groupingBy(Location::agent, Collectors.counting())))
+        .hasSize(88)
+        .allSatisfy(
+            (agent, count) -> assertThat(count).isEqualTo(workerAgents.contains(agent) ? 2 : 4));
+  }
+
+  @Test
   void faultLimitAppliesToEachCoordinator() {
     addAgents("machine", 100, ALL_ROLES);
     String[] settings = {"duration=2h", "workload.rate=100", "workload.workers=1000"};

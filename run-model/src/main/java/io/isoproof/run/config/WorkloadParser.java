@@ -36,7 +36,17 @@ final class WorkloadParser {
 
   private static final int MAX_WORKER_COUNT = 400_000;
   private static final int DEFAULT_WORKER_COUNT = 32;
-  private static final int DEFAULT_WORKERS_PER_PROCESS = 100;
+  private static final int MIN_WORKERS_PER_PROCESS = 100;
+
+  /**
+   * Further processes are larger, because each costs a JVM and batches less (journal/placement.md).
+   */
+  private static final int MAX_SMALL_PROCESS_COUNT = 16;
+
+  private static final int WORKERS_PER_LARGE_PROCESS = 1_000;
+
+  /** About half of what a process reaches on one slow core. */
+  private static final int RATE_PER_LARGE_PROCESS = 10_000;
 
   /** The packet rate of the recorders and the database grows with the process count. */
   private static final int MAX_DEFAULT_PROCESS_COUNT = 250;
@@ -61,10 +71,11 @@ final class WorkloadParser {
         && section.findValue("shapes").isPresent()) {
       throw section.createError("shapes", "the shape 'long' " + obstacle.get());
     }
+    double rate = section.getNumber("rate", 0, 100_000_000, 0);
     return new WorkloadSection(
         workerCount,
-        parseProcessCount(section, workerCount, clusterCount),
-        section.getNumber("rate", 0, 100_000_000, 0),
+        parseProcessCount(section, workerCount, rate, clusterCount),
+        rate,
         new WorkloadOptions(
             shapes,
             section.getInteger(
@@ -215,14 +226,17 @@ final class WorkloadParser {
   }
 
   /** Returns a multiple of {@code clusterCount}, because each process uses one cluster. */
-  private static int parseProcessCount(YamlMapping section, int workerCount, int clusterCount) {
-    int requestedCount =
-        section.getInteger(
-            "processes",
-            1,
-            10_000,
-            Math.min(
-                MAX_DEFAULT_PROCESS_COUNT, Math.ceilDiv(workerCount, DEFAULT_WORKERS_PER_PROCESS)));
+  private static int parseProcessCount(
+      YamlMapping section, int workerCount, double rate, int clusterCount) {
+    int largeProcessCount =
+        Math.max(
+            Math.ceilDiv(workerCount, WORKERS_PER_LARGE_PROCESS),
+            (int) Math.ceil(rate / RATE_PER_LARGE_PROCESS));
+    int defaultCount =
+        Math.min(
+            Math.ceilDiv(workerCount, MIN_WORKERS_PER_PROCESS),
+            Math.clamp(largeProcessCount, MAX_SMALL_PROCESS_COUNT, MAX_DEFAULT_PROCESS_COUNT));
+    int requestedCount = section.getInteger("processes", 1, 10_000, defaultCount);
     return clusterCount
         * Math.min(workerCount / clusterCount, Math.ceilDiv(requestedCount, clusterCount));
   }

@@ -41,6 +41,29 @@ class WorkloadParserTest {
     assertThat(parseOptions("{" + entry + "}")).isEqualTo(WorkloadOptions.of(CUSTOM_STANDARD));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "32, 0, 1, 1",
+    "400, 50000, 1, 4",
+    "1600, 0, 1, 16",
+    "10000, 0, 1, 16",
+    "10000, 300000, 1, 30",
+    "19800, 200000, 33, 33",
+    "100000, 1000000, 167, 167",
+    "400000, 0, 1, 250"
+  })
+  void defaultProcessCountFollowsWorkersRateAndClusters(
+      int workerCount, int rate, int clusterCount, int expectedCount) {
+    assertThat(
+            FakePlugin.createConfiguration(
+                    "workload.workers=" + workerCount,
+                    "workload.rate=" + rate,
+                    "database.clusters=" + clusterCount)
+                .workload()
+                .processCount())
+        .isEqualTo(expectedCount);
+  }
+
   @Test
   void defaultIsTheRotationOfFiveShapes() {
     assertThat(parseOptions("{workers: 8, rate: 5, lookahead: 1, timeout: 1s}").shapes())
