@@ -43,6 +43,9 @@ public final class PlacementPlanner {
   /** A cluster's workers use a quarter of the CPU time of its nodes (journal/placement.md). */
   private static final int NODES_PER_WORKER_LOAD = 4;
 
+  /** Further replicas add no work for the workers. */
+  private static final int MAX_WORKER_LOAD = 2;
+
   private final TestConfiguration configuration;
   private final List<AgentDescription> agents;
   private final int missingAgentCount;
@@ -146,13 +149,15 @@ public final class PlacementPlanner {
 
   /** Returns the load of one process, as a multiple of a node's. */
   private int estimateLoad(Role role) {
-    int nodeCount = configuration.database().nodeCount() * configuration.database().countClusters();
+    TestConfiguration.DatabaseSection database = configuration.database();
+    int nodeCount = database.nodeCount() * database.countClusters();
+    int clusterWorkerLoad = Math.min(MAX_WORKER_LOAD, database.nodeCount() / NODES_PER_WORKER_LOAD);
     int workerProcessCount = configuration.workload().processCount();
     return switch (role) {
       case RECORDER ->
           Math.max(
               MIN_RECORDER_LOAD, (nodeCount + workerProcessCount) / PROCESSES_PER_RECORDER_LOAD);
-      case WORKER -> Math.max(1, nodeCount / (NODES_PER_WORKER_LOAD * workerProcessCount));
+      case WORKER -> Math.max(1, clusterWorkerLoad * database.countClusters() / workerProcessCount);
       default -> 1;
     };
   }

@@ -55,7 +55,8 @@ class PlacementPlannerTest {
   @Test
   void largeFleetPacksNodesEvenlyAndLeavesRecordersAlone() {
     addAgents("machine", 1_000, ALL_ROLES);
-    Placement placement = planFleet("database.nodes=2985", "recording.recorders=5");
+    Placement placement =
+        planFleet("database.nodes=2985", "recording.recorders=5", "workload.processes=2");
     Map<String, Long> nodeCounts =
         placement.nodes().stream()
             .collect(Collectors.groupingBy(Location::agent, Collectors.counting()));

@@ -41,12 +41,12 @@ final class WorkloadParser {
   /**
    * Further processes are larger, because each costs a JVM and batches less (journal/placement.md).
    */
-  private static final int MAX_SMALL_PROCESS_COUNT = 16;
+  private static final int MAX_SMALL_PROCESS_COUNT = 4;
 
-  private static final int WORKERS_PER_LARGE_PROCESS = 1_000;
+  private static final int WORKERS_PER_LARGE_PROCESS = 500;
 
-  /** About half of what a process reaches on one slow core. */
-  private static final int RATE_PER_LARGE_PROCESS = 10_000;
+  /** What a process reaches on one slow core. */
+  private static final int RATE_PER_LARGE_PROCESS = 20_000;
 
   /** The packet rate of the recorders and the database grows with the process count. */
   private static final int MAX_DEFAULT_PROCESS_COUNT = 250;
@@ -236,7 +236,9 @@ final class WorkloadParser {
         Math.min(
             Math.ceilDiv(workerCount, MIN_WORKERS_PER_PROCESS),
             Math.clamp(largeProcessCount, MAX_SMALL_PROCESS_COUNT, MAX_DEFAULT_PROCESS_COUNT));
-    int requestedCount = section.getInteger("processes", 1, 10_000, defaultCount);
+    int requestedCount =
+        section.getInteger(
+            "processes", 1, 10_000, Math.max(1, defaultCount - defaultCount % clusterCount));
     return clusterCount
         * Math.min(workerCount / clusterCount, Math.ceilDiv(requestedCount, clusterCount));
   }
