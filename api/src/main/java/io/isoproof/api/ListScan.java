@@ -1,9 +1,11 @@
 package io.isoproof.api;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ public final class ListScan {
 
   private final Transaction transaction;
   private final MicroOperation.Read[] reads;
+  private final Predicate<ByteBuffer> isKnownReply;
   private final long[] keys;
   private final boolean[] visited;
   private final List<MicroOperation.Read> extraRows = new ArrayList<>();
@@ -31,10 +34,19 @@ public final class ListScan {
    * @param transaction reads one or more distinct keys, and does nothing else
    */
   public ListScan(Transaction transaction) {
-    this(transaction, sortReads(transaction));
+    this(transaction, _ -> false);
   }
 
-  private ListScan(Transaction transaction, MicroOperation.Read[] sortedReads) {
+  /** Creates a scan in which {@code isKnownReply} answers {@link #offerReply}. */
+  public ListScan(Transaction transaction, Predicate<ByteBuffer> isKnownReply) {
+    this(transaction, sortReads(transaction), isKnownReply);
+  }
+
+  private ListScan(
+      Transaction transaction,
+      MicroOperation.Read[] sortedReads,
+      Predicate<ByteBuffer> isKnownReply) {
+    this.isKnownReply = isKnownReply;
     this.transaction = transaction;
     reads = sortedReads;
     keys = new long[reads.length];
@@ -76,7 +88,8 @@ public final class ListScan {
         transaction,
         Arrays.stream(reads)
             .filter(read -> IndexTable.containsKey(read.key()) == isIndexTable)
-            .toArray(MicroOperation.Read[]::new));
+            .toArray(MicroOperation.Read[]::new),
+        _ -> false);
   }
 
   /** Returns the transaction, for {@link Transaction#setNode} and the like. */
@@ -105,6 +118,17 @@ public final class ListScan {
     return keys.length > 1
         && Long.compareUnsigned(getLastKey() - getFirstKey(), (long) MAX_RANGE_FACTOR * keys.length)
             < 0;
+  }
+
+  /**
+   * Optional, for a client that has the database's whole {@code reply} before it decodes any row.
+   * Returns true if another node has answered the same keys with the same bytes, and the rows are
+   * not needed again. The client then returns, without a visit or {@link #finishRows}.
+   *
+   * @param reply must determine all rows, and is read only during this call
+   */
+  public boolean offerReply(ByteBuffer reply) {
+    return isKnownReply.test(reply);
   }
 
   /** Visits an intact row, without copying {@code elements}. */

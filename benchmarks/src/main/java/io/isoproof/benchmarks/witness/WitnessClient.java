@@ -17,7 +17,20 @@ record WitnessClient(Client delegate, FingerprintSender sender, boolean pinned)
 
   @Override
   public void scanLists(ListScan scan) throws Exception {
-    reportCall(scan.getTransaction(), () -> delegate.scanLists(scan));
+    // The witness needs the rows even of a reply that the worker knows.
+    ListScan decodingScan =
+        new ListScan(
+            scan.getTransaction(),
+            reply -> {
+              var _ = scan.offerReply(reply);
+              return false;
+            });
+    reportCall(scan.getTransaction(), () -> delegate.scanLists(decodingScan));
+  }
+
+  @Override
+  public int getMaxScanKeyCount() {
+    return delegate.getMaxScanKeyCount();
   }
 
   private interface DelegateCall {

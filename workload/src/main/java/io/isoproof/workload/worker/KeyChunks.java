@@ -4,16 +4,20 @@ import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.workload.KeySelection;
+import io.isoproof.workload.NodeRead;
 import io.isoproof.workload.generator.KeyLayout;
 import io.isoproof.workload.generator.SweepShare;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,9 +31,13 @@ import org.jspecify.annotations.Nullable;
 final class KeyChunks {
   private final KeyLayout layout;
   private final int chunkSize;
+  private final int nodeCount;
   private final Map<Integer, Long> batchCounts;
   private final Map<Integer, ListDigest> digestsByRange = new HashMap<>();
   private final Map<KeySelection, List<Chunk>> listChunksBySelection = new HashMap<>();
+
+  /** By range, the offsets of its chunk's keys from its first key. Only one node computes them. */
+  private final Map<Integer, BitSet> keyOffsetsByRange = new ConcurrentHashMap<>();
 
   /**
    * Keys that one session reads.
@@ -39,7 +47,8 @@ final class KeyChunks {
    */
   record Chunk(LongList keys, List<Integer> ranges, @Nullable ExpectedDigests digests) {}
 
-  KeyChunks(KeyLayout layout, int chunkSize, @Nullable ExpectedDigests expected) {
+  KeyChunks(KeyLayout layout, int chunkSize, @Nullable ExpectedDigests expected, int nodeCount) {
+    this.nodeCount = nodeCount;
     this.layout = layout;
     this.chunkSize = chunkSize;
     batchCounts = expected == null ? Map.of() : expected.batchCounts();
@@ -49,13 +58,22 @@ final class KeyChunks {
   }
 
   /** The keys that digests leave out come first, so that the checker analyzes them meanwhile. */
-  Stream<Chunk> streamChunks(KeySelection selection) {
+  Stream<Chunk> streamChunks(NodeRead read) {
     Stream<Chunk> listChunks =
-        listChunksBySelection.computeIfAbsent(selection, this::createListChunks).stream();
-    return selection instanceof KeySelection.Older older
-        ? Stream.concat(
-            listChunks, older.ranges().stream().map(range -> createRangeChunk(older, range)))
+        listChunksBySelection.computeIfAbsent(read.keys(), this::createListChunks).stream();
+    return read.keys() instanceof KeySelection.Older older
+        ? Stream.concat(listChunks, streamRangeChunks(older, read.nodeIndex()))
         : listChunks;
+  }
+
+  /**
+   * Each node starts at another range. In step, several nodes' replies for a range would be decoded
+   * before the first is in {@link MatchedReplies}.
+   */
+  private Stream<Chunk> streamRangeChunks(KeySelection.Older older, int nodeIndex) {
+    List<Integer> ranges = new ArrayList<>(older.ranges());
+    Collections.rotate(ranges, -(int) ((long) ranges.size() * nodeIndex / nodeCount));
+    return ranges.stream().map(range -> createRangeChunk(older, range));
   }
 
   private List<Chunk> createListChunks(KeySelection selection) {
@@ -108,15 +126,30 @@ final class KeyChunks {
   }
 
   private Chunk createRangeChunk(KeySelection.Older older, int range) {
-    LongList keys = layout.listRetiredKeys(range, older.retiredCounts());
     ListDigest digest = digestsByRange.get(range);
     if (digest == null) {
-      return new Chunk(keys, List.of(range), null);
+      return new Chunk(layout.listRetiredKeys(range, older.retiredCounts()), List.of(range), null);
     }
-    if (!digest.excludedKeys().isEmpty()) {
-      keys.removeAll(new LongOpenHashSet(digest.excludedKeys()));
+    BitSet offsets = keyOffsetsByRange.computeIfAbsent(range, _ -> findKeyOffsets(older, digest));
+    long[] keys = new long[offsets.cardinality()];
+    for (int index = 0, offset = -1; index < keys.length; index++) {
+      offset = offsets.nextSetBit(offset + 1);
+      keys[index] = digest.firstKey() + offset;
     }
-    return new Chunk(keys, List.of(range), new ExpectedDigests(batchCounts, List.of(digest)));
+    return new Chunk(
+        LongArrayList.wrap(keys),
+        List.of(range),
+        new ExpectedDigests(batchCounts, List.of(digest)));
+  }
+
+  /** All selections of a task have the same {@code retiredCounts}. */
+  private BitSet findKeyOffsets(KeySelection.Older older, ListDigest digest) {
+    BitSet offsets = new BitSet();
+    layout
+        .listRetiredKeys(KeyRanges.findRange(digest.firstKey()), older.retiredCounts())
+        .forEach(key -> offsets.set((int) (key - digest.firstKey())));
+    digest.excludedKeys().forEach(key -> offsets.clear((int) (key - digest.firstKey())));
+    return offsets;
   }
 
   private Stream<List<Long>> splitKeys(List<Long> keys) {

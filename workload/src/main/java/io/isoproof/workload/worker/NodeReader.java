@@ -28,6 +28,7 @@ final class NodeReader {
   private final Session session;
   private final Target target;
   private final RangeInvocations rangeInvocations;
+  private final MatchedReplies matchedReplies;
   private final int keyCountLimit;
   private final BooleanSupplier isCancelled;
   private int maxKeyCount;
@@ -142,12 +143,14 @@ final class NodeReader {
       Session session,
       Target target,
       RangeInvocations rangeInvocations,
+      MatchedReplies matchedReplies,
       int keyCountLimit,
       BooleanSupplier isCancelled) {
     this.context = context;
     this.session = session;
     this.target = target;
     this.rangeInvocations = rangeInvocations;
+    this.matchedReplies = matchedReplies;
     this.keyCountLimit = keyCountLimit;
     this.isCancelled = isCancelled;
     maxKeyCount = keyCountLimit;
@@ -185,7 +188,9 @@ final class NodeReader {
                   context,
                   expected.digests().getFirst(),
                   expected.batchCounts(),
-                  rangeInvocations.takeInvocation());
+                  rangeInvocations.takeInvocation(),
+                  matchedReplies,
+                  next.keys.size());
         }
         return next;
       }

@@ -38,7 +38,7 @@ final class ReadProgress {
 
   ReadProgress(NodeRead read, KeyChunks chunks) {
     this.read = read;
-    unstartedChunks = chunks.streamChunks(read.keys()).iterator();
+    unstartedChunks = chunks.streamChunks(read).iterator();
     measuredKeys =
         switch (read.keys()) {
           case KeySelection.Marker marker -> List.of(marker.key());

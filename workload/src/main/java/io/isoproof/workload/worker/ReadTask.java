@@ -34,7 +34,9 @@ final class ReadTask {
     int chunkSize = Math.clamp(MAX_CHUNK_ELEMENT_COUNT / appendsPerKey, 1, MAX_CHUNK_KEY_COUNT);
     // A range has twice the keys of a chunk whose lists are recorded.
     int keyCountLimit = chunkSize == MAX_CHUNK_KEY_COUNT ? 2 * chunkSize : chunkSize;
-    KeyChunks chunks = new KeyChunks(context.keyLayout, chunkSize, request.digests());
+    KeyChunks chunks =
+        new KeyChunks(
+            context.keyLayout, chunkSize, request.digests(), context.cluster.nodes().size());
     List<ReadProgress> reads =
         request.reads().stream().map(read -> new ReadProgress(read, chunks)).toList();
     Map<Integer, NodeReader.Target> targets = new HashMap<>();
@@ -50,6 +52,7 @@ final class ReadTask {
             .flatMap(Collection::stream)
             .iterator();
     RangeInvocations rangeInvocations = new RangeInvocations(context.log, request);
+    MatchedReplies matchedReplies = new MatchedReplies();
     SessionThreads.runSessions(
         context,
         sessionsPerNode * targets.size(),
@@ -60,6 +63,7 @@ final class ReadTask {
                     session,
                     assignments.next(),
                     rangeInvocations,
+                    matchedReplies,
                     keyCountLimit,
                     isCancelled)
                 ::readKeys);

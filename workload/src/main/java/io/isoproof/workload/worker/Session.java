@@ -124,7 +124,7 @@ final class Session {
       throws InterruptedException {
     return findAnsweringNode(
         tryConnect()
-            && runImmediately(new Invocation(reads, SweepKind.PINNED), digest::addRead)
+            && runImmediately(new Invocation(reads, SweepKind.PINNED), digest::addRead, digest)
                 == Outcome.OK);
   }
 
@@ -132,7 +132,8 @@ final class Session {
   Optional<Node> tryReadUnrecorded(List<MicroOperation> reads) throws InterruptedException {
     return findAnsweringNode(
         tryConnect()
-            && runImmediately(new Invocation(reads, SweepKind.PINNED), (_, _) -> {}) == Outcome.OK);
+            && runImmediately(new Invocation(reads, SweepKind.PINNED), (_, _) -> {}, null)
+                == Outcome.OK);
   }
 
   private Optional<Node> findAnsweringNode(boolean hasCommitted) {
@@ -197,13 +198,16 @@ final class Session {
       context.log.addCancellation(invocation);
       return Outcome.FAIL;
     }
-    return runImmediately(invocation, completionRecorder);
+    return runImmediately(invocation, completionRecorder, null);
   }
 
-  private Outcome runImmediately(Invocation invocation, BiConsumer<Invocation, Completion> recorder)
+  private Outcome runImmediately(
+      Invocation invocation,
+      BiConsumer<Invocation, Completion> recorder,
+      @Nullable PendingDigest digest)
       throws InterruptedException {
     Client openClient = Objects.requireNonNull(client);
-    Outcome outcome = executeInvocation(openClient, invocation, recorder);
+    Outcome outcome = executeInvocation(openClient, invocation, recorder, digest);
     if (outcome == Outcome.OK) {
       consecutiveFailureCount = 0;
       return outcome;
@@ -231,7 +235,10 @@ final class Session {
   }
 
   private Outcome executeInvocation(
-      Client openClient, Invocation invocation, BiConsumer<Invocation, Completion> recorder) {
+      Client openClient,
+      Invocation invocation,
+      BiConsumer<Invocation, Completion> recorder,
+      @Nullable PendingDigest digest) {
     Transaction transaction = new Transaction(invocation.operations, node, isCancelled);
     Outcome outcome;
     String error = null;
@@ -246,7 +253,8 @@ final class Session {
                 if ((invocation.sweepKind == SweepKind.PINNED
                         || invocation.sweepKind == SweepKind.ROUTED)
                     && !transaction.hasQueries()) {
-                  openClient.scanLists(new ListScan(transaction));
+                  openClient.scanLists(
+                      digest == null ? new ListScan(transaction) : digest.createScan(transaction));
                 } else {
                   openClient.executeTransaction(transaction);
                 }
@@ -261,13 +269,16 @@ final class Session {
       isConflict = outcome == Outcome.FAIL && callOrDefault(() -> openClient.isConflict(e), false);
       error = reportError(callOrDefault(() -> openClient.describeError(e), e.getClass().getName()));
     }
+    String corruption = transaction.describeCorruption();
+    boolean needsResults = digest == null || !digest.hasKnownReply() || corruption != null;
     String problem =
-        outcome == Outcome.OK ? ReadResults.fitResults(transaction).orElse(null) : null;
+        outcome == Outcome.OK && needsResults
+            ? ReadResults.fitResults(transaction).orElse(null)
+            : null;
     if (problem != null) {
       outcome = Outcome.INDETERMINATE;
       error = reportError(problem);
     }
-    String corruption = transaction.describeCorruption();
     if (outcome == Outcome.OK && corruption != null) {
       error = reportError(corruption);
     }

@@ -5,6 +5,7 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.ListScan;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
@@ -13,7 +14,9 @@ import io.isoproof.api.Transaction;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.net.ConnectException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +37,8 @@ final class FakePlugin implements DatabasePlugin {
   volatile int staleNodeIndex = -1;
 
   volatile boolean pinsReads;
+  volatile boolean offersReplies;
+  final AtomicLong knownReplyCount = new AtomicLong();
 
   volatile int maxScanKeyCount = 1_000;
 
@@ -90,6 +95,24 @@ final class FakePlugin implements DatabasePlugin {
       callListener.accept("executeTransaction");
       interceptor.executeTransaction(transaction);
       applyTransaction(transaction);
+    }
+
+    @Override
+    public void scanLists(ListScan scan) throws Exception {
+      if (!offersReplies) {
+        executeTransaction(scan.getTransaction());
+        return;
+      }
+      List<MicroOperation.Read> rows =
+          Arrays.stream(scan.getKeys()).mapToObj(MicroOperation.Read::new).toList();
+      executeTransaction(new Transaction(rows, scan.getTransaction().getNode()));
+      String reply = rows.stream().map(row -> Arrays.toString(row.getResult())).toList().toString();
+      if (scan.offerReply(StandardCharsets.UTF_8.encode(reply))) {
+        knownReplyCount.incrementAndGet();
+      } else {
+        rows.forEach(row -> scan.visitList(row.key(), row.getResult()));
+        scan.finishRows();
+      }
     }
 
     @Override

@@ -852,6 +852,37 @@ class WorkerProcessTest {
         .isEqualTo(1 + Math.ceilDiv(1_999, maxKeyCount));
   }
 
+  @ParameterizedTest
+  @CsvSource({"-1, 1, 2", "0, 0, 1", "1, 0, 1"})
+  void replyIsDecodedUnlessAnEqualOneHasMatched(
+      int staleNodeIndex, int expectedKnownCount, int expectedDigestCount) throws Exception {
+    plugin.pinsReads = true;
+    KeySelection.Older range = prepareDigest();
+    plugin.offersReplies = true;
+    plugin.maxScanKeyCount = 2_000;
+    plugin.staleNodeIndex = staleNodeIndex;
+    writer.transactions.clear();
+    plugin.interceptor =
+        transaction -> {
+          if (transaction.getNode().index() == 1 && transaction.getOperations().size() > 1) {
+            // The excluded key and the range of the first node, and the excluded key of the second.
+            waitUntil(() -> writer.transactions.size() >= 3);
+          }
+        };
+
+    runTask(
+        taskId ->
+            new WorkerRequest.Read(
+                taskId, List.of(new NodeRead(0, range), new NodeRead(1, range)), expectedDigests));
+
+    assertThat(plugin.knownReplyCount).hasValue(expectedKnownCount);
+    assertThat(writer.digests).hasSize(expectedDigestCount);
+    assertThat(writer.transactions)
+        .filteredOn(transaction -> transaction.microOperations().size() == 1_999)
+        .extracting(RecordedTransaction::node)
+        .isEqualTo(staleNodeIndex < 0 ? List.of() : List.of(NODES.get(staleNodeIndex).name()));
+  }
+
   @Test
   void listThatIsWrongOnlyOnceIsRecorded() throws Exception {
     plugin.pinsReads = true;

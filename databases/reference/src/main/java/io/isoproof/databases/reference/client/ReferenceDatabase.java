@@ -8,6 +8,7 @@ import io.isoproof.api.Transaction;
 import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -41,11 +42,11 @@ public final class ReferenceDatabase implements Database {
 
   @Override
   public Optional<Client> openPinnedClient(Node node, Duration timeout)
-      throws InterruptedException, ExecutionException {
+      throws InterruptedException, ExecutionException, IOException {
     locator.extendConnectionTimeout(timeout);
     // The node rejects this request if it belongs to another run.
     locator.requestStatus(node).get();
-    return Optional.of(new PinnedClient(new NodeConnection(node, token, eventLoop), timeout));
+    return Optional.of(new PinnedClient(node, token, timeout));
   }
 
   @Override

@@ -14,11 +14,11 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
 
 /**
- * A buffered socket between two nodes. One thread may read while another writes, and any thread may
- * close it.
+ * A buffered socket to a node. One thread may read while another writes, and any thread may close
+ * it.
  */
 public final class PeerConnection implements AutoCloseable {
-  private static final int CONNECT_TIMEOUT_MILLIS = 500;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofMillis(500);
   private static final int BUFFER_SIZE = 1 << 16;
 
   private final Socket socket;
@@ -37,11 +37,26 @@ public final class PeerConnection implements AutoCloseable {
   public static PeerConnection connectSocket(
       Socket socket, InetSocketAddress address, AccessToken token, Duration readTimeout)
       throws IOException {
-    socket.connect(address, CONNECT_TIMEOUT_MILLIS);
+    return connectSocket(socket, address, token, CONNECT_TIMEOUT, readTimeout);
+  }
+
+  public static PeerConnection connectSocket(
+      Socket socket,
+      InetSocketAddress address,
+      AccessToken token,
+      Duration connectTimeout,
+      Duration readTimeout)
+      throws IOException {
+    socket.connect(address, (int) connectTimeout.toMillis());
     PeerConnection connection = new PeerConnection(socket, readTimeout);
     connection.output.write(token.getBytes());
     connection.output.flush();
     return connection;
+  }
+
+  /** Replaces the read timeout. Zero is no timeout. */
+  public void setReadTimeout(Duration timeout) throws IOException {
+    socket.setSoTimeout((int) timeout.toMillis());
   }
 
   public DataInputStream getInput() {

@@ -33,15 +33,6 @@ public final class Frames {
    */
   public static final byte EXECUTE = 2;
 
-  /**
-   * Request type. The body has keys, and any node replies with their lists from the entries that it
-   * has applied. {@link ScanCodec} encodes both.
-   */
-  public static final byte READ_APPLIED = 3;
-
-  /** Request type. As {@link #READ_APPLIED}, but the lists come from the secondary index. */
-  public static final byte READ_APPLIED_INDEX = 4;
-
   /** Request type without a body. The reply follows the end of the node's leadership. */
   public static final byte STEP_DOWN = 5;
 

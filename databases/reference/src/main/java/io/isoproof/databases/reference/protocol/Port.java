@@ -8,7 +8,8 @@ import java.net.InetSocketAddress;
 public enum Port {
   CLIENT(0),
   RAFT(1),
-  CHECKPOINT(2);
+  CHECKPOINT(2),
+  SCAN(3);
 
   private final int offset;
 

@@ -65,6 +65,7 @@ public final class NodeMain {
             checkpoints,
             pacing::getEntryInterval,
             options.bug().createLogFlushHook());
+    new ScanServer(engine, replica).startServer(arguments.node(), new AccessToken(cluster));
     new ServerBootstrap()
         .group(Frames.createEventLoop("client-port"))
         .channel(NioServerSocketChannel.class)

@@ -4,22 +4,18 @@ import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
-import io.isoproof.databases.reference.protocol.ScanCodec;
 import io.isoproof.databases.reference.replication.Membership;
 import io.isoproof.databases.reference.replication.Replica;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,10 +74,6 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
                   .writeLong(replica.getMembership().getVersion()));
       case Frames.STATUS -> reportStatus(context.channel(), requestId, request);
       case Frames.EXECUTE -> executeTransactions(context.channel(), requestId, request);
-      case Frames.READ_APPLIED ->
-          readAppliedState(context, requestId, request, engine::readAppliedLists);
-      case Frames.READ_APPLIED_INDEX ->
-          readAppliedState(context, requestId, request, engine::readAppliedIndex);
       default -> throw new IllegalArgumentException("Unknown request type " + type);
     }
   }
@@ -161,32 +153,6 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
       reply.release();
       throw e;
     }
-  }
-
-  private void readAppliedState(
-      ChannelHandlerContext context,
-      long requestId,
-      ByteBuf request,
-      Function<long[], ByteBuffer[]> reader) {
-    if (!replica.isCaughtUp()) {
-      throw new IllegalStateException("This node has not caught up since its start");
-    }
-    long[] keys = ScanCodec.readKeys(request);
-    CompletableFuture.supplyAsync(() -> ScanCodec.encodeLists(reader.apply(keys)))
-        .whenComplete(
-            (lists, error) -> {
-              if (error == null) {
-                // The event loop copies heap buffers into memory that it reuses.
-                context
-                    .channel()
-                    .writeAndFlush(
-                        Unpooled.wrappedBuffer(
-                            Unpooled.buffer().writeLong(requestId).writeByte(Frames.OK),
-                            Unpooled.wrappedBuffer(lists)));
-              } else {
-                exceptionCaught(context, error);
-              }
-            });
   }
 
   /** Under pacing, packets are the limit, so the results share one with the reply. */

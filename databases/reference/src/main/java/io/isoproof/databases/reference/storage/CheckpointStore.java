@@ -2,6 +2,7 @@ package io.isoproof.databases.reference.storage;
 
 import static io.isoproof.databases.reference.storage.DocumentPage.findPageNumber;
 
+import io.isoproof.databases.reference.protocol.EncodedLists;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -87,20 +88,21 @@ public final class CheckpointStore implements AutoCloseable {
     return readPage(findPageNumber(key)).getElements(key);
   }
 
-  /** Returns the elements of each of {@code keys}. Neighboring keys share the read of a page. */
-  ByteBuffer[] readElements(long[] keys) {
-    ByteBuffer[] elements = new ByteBuffer[keys.length];
+  /** Adds the list of each of {@code keys}. Neighboring keys share the read of a page. */
+  void readLists(long[] keys, EncodedLists lists) {
     for (int start = 0, end; start < keys.length; start = end) {
       end = findEndOfConsecutivePages(keys, start);
       long firstPageNumber = findPageNumber(keys[start]);
-      DocumentPage[] pages =
-          readPages(firstPageNumber, (int) (findPageNumber(keys[end - 1]) - firstPageNumber + 1));
-      for (int index = start; index < end; index++) {
-        elements[index] =
-            pages[(int) (findPageNumber(keys[index]) - firstPageNumber)].getElements(keys[index]);
+      // Negative numbers follow the others in RocksDB's order, so a scan cannot cross zero.
+      if (findPageNumber(keys[end - 1]) - firstPageNumber + 1 >= MIN_SCAN_PAGE_COUNT
+          && firstPageNumber >= 0) {
+        scanPages(keys, start, end, lists);
+      } else {
+        for (int index = start; index < end; ) {
+          index = readPage(findPageNumber(keys[index])).copyLists(keys, index, lists);
+        }
       }
     }
-    return elements;
   }
 
   private static int findEndOfConsecutivePages(long[] keys, int start) {
@@ -114,36 +116,43 @@ public final class CheckpointStore implements AutoCloseable {
     return end;
   }
 
-  private DocumentPage[] readPages(long firstPageNumber, int pageCount) {
-    DocumentPage[] pages = new DocumentPage[pageCount];
-    // Negative numbers follow the others in RocksDB's order, so a scan cannot cross zero.
-    if (pageCount < MIN_SCAN_PAGE_COUNT || firstPageNumber < 0) {
-      Arrays.setAll(pages, index -> readPage(firstPageNumber + index));
-      return pages;
-    }
-    Arrays.fill(pages, DocumentPage.EMPTY);
+  /** Adds the lists of the keys from {@code start} to {@code end}, whose pages are consecutive. */
+  private void scanPages(long[] keys, int start, int end, EncodedLists lists) {
+    ByteBuffer recordKey = ByteBuffer.allocate(Long.BYTES);
+    byte[] record = {};
     try (RocksIterator records = database.newIterator(readOptions)) {
-      for (records.seek(encodeLong(firstPageNumber)); records.isValid(); records.next()) {
-        long index = ByteBuffer.wrap(records.key()).getLong() - firstPageNumber;
-        if (index < 0 || index >= pageCount) {
-          break;
+      records.seek(encodeLong(findPageNumber(keys[start])));
+      for (int index = start; index < end; ) {
+        if (records.isValid()
+            && records.key(recordKey.array()) == Long.BYTES
+            && recordKey.getLong(0) == findPageNumber(keys[index])) {
+          for (int length; (length = records.value(record)) > record.length; ) {
+            record = new byte[2 * length];
+          }
+          index = new DocumentPage(record).copyLists(keys, index, lists);
+          records.next();
+        } else {
+          index = DocumentPage.EMPTY.copyLists(keys, index, lists);
         }
-        pages[(int) index] = new DocumentPage(records.value());
       }
       records.status();
     } catch (RocksDBException e) {
       throw new UncheckedIOException(
-          new IOException("Cannot read " + pageCount + " pages from page " + firstPageNumber, e));
+          new IOException("Cannot read the keys " + keys[start] + " to " + keys[end - 1], e));
     }
-    return pages;
   }
 
   PrefetchedDocuments prefetchDocuments(long[] keys) {
     LogPosition startPosition = position;
     long[] sortedKeys = keys.clone();
     Arrays.sort(sortedKeys);
+    EncodedLists lists = new EncodedLists();
+    lists.reset(keys.length);
+    readLists(sortedKeys, lists);
+    ByteBuffer[] elements = new ByteBuffer[keys.length];
+    Arrays.setAll(elements, lists::getList);
     return new PrefetchedDocuments(
-        startPosition, new Long2ObjectOpenHashMap<>(sortedKeys, readElements(sortedKeys)));
+        startPosition, new Long2ObjectOpenHashMap<>(sortedKeys, elements));
   }
 
   DocumentPage readPage(long pageNumber) {

@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.storage;
 
+import io.isoproof.databases.reference.protocol.EncodedLists;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,30 @@ final class DocumentPage {
   /** Returns a view of the encoded elements of {@code key}, which must belong to this page. */
   ByteBuffer getElements(long key) {
     int index = findIndex(key);
-    int start = index == 0 ? 0 : getEndOffset(index - 1);
+    int start = getStartOffset(index);
     return ByteBuffer.wrap(record.array(), HEADER_LENGTH + start, getEndOffset(index) - start);
+  }
+
+  /**
+   * Adds the lists of the keys from {@code firstIndex} on, as long as they share its page, which
+   * must be this one. Returns the index of the next key. Adjacent lists are copied at once.
+   */
+  int copyLists(long[] keys, int firstIndex, EncodedLists lists) {
+    long pageNumber = findPageNumber(keys[firstIndex]);
+    int runStart = 0;
+    int runEnd = 0;
+    int index = firstIndex;
+    for (; index < keys.length && findPageNumber(keys[index]) == pageNumber; index++) {
+      int start = getStartOffset(findIndex(keys[index]));
+      if (start != runEnd) {
+        lists.addElements(record.array(), HEADER_LENGTH + runStart, runEnd - runStart);
+        runStart = start;
+      }
+      runEnd = getEndOffset(findIndex(keys[index]));
+      lists.endList(runEnd - runStart);
+    }
+    lists.addElements(record.array(), HEADER_LENGTH + runStart, runEnd - runStart);
+    return index;
   }
 
   /** Returns the record of this page with {@code documents} in place of their earlier versions. */
@@ -51,6 +74,10 @@ final class DocumentPage {
       output.putInt(Long.BYTES + index * Integer.BYTES, output.position() - HEADER_LENGTH);
     }
     return output.array();
+  }
+
+  private int getStartOffset(int index) {
+    return index == 0 ? 0 : getEndOffset(index - 1);
   }
 
   private int getEndOffset(int index) {

@@ -1,6 +1,7 @@
 package io.isoproof.databases.reference.storage;
 
 import io.isoproof.api.IndexTable;
+import io.isoproof.databases.reference.protocol.EncodedLists;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -85,9 +86,9 @@ public final class DocumentStore {
     return versions;
   }
 
-  /** Returns the elements that the last checkpoint has for each of {@code keys}. Needs no lock. */
-  public ByteBuffer[] readCheckpointedVersions(long[] keys) {
-    return checkpoints.readElements(keys);
+  /** Adds the list that the last checkpoint has for each of {@code keys}. Needs no lock. */
+  public void readCheckpointedVersions(long[] keys, EncodedLists lists) {
+    checkpoints.readLists(keys, lists);
   }
 
   /** Reads {@code keys} from disk. Needs no lock. */

@@ -1,6 +1,7 @@
 package io.isoproof.databases.reference.transaction;
 
 import io.isoproof.api.MicroOperation;
+import io.isoproof.databases.reference.protocol.EncodedLists;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
 import io.isoproof.databases.reference.protocol.TransactionStep;
 import io.isoproof.databases.reference.protocol.Varints;
@@ -125,24 +126,31 @@ public final class TransactionEngine {
   }
 
   /**
-   * Returns the encoded elements of each of {@code keys}. Each list is at least as recent as this
-   * node's applied entries, but the lists are not one snapshot.
+   * Replaces {@code lists} by those of {@code keys}. Each list is at least as recent as this node's
+   * applied entries, but the lists are not one snapshot.
    */
-  public ByteBuffer[] readAppliedLists(long[] keys) {
+  public void readAppliedLists(long[] keys, EncodedLists lists) {
     // A document leaves memory only after a checkpoint has it, so memory must be searched first.
     Int2ObjectMap<ByteBuffer> recentVersions = findRecentVersions(keys);
-    ByteBuffer[] lists = documents.readCheckpointedVersions(keys);
-    recentVersions.forEach((index, version) -> lists[index] = version);
-    return lists;
+    EncodedLists checkpointed = recentVersions.isEmpty() ? lists : new EncodedLists();
+    checkpointed.reset(keys.length);
+    documents.readCheckpointedVersions(keys, checkpointed);
+    if (!recentVersions.isEmpty()) {
+      lists.reset(keys.length);
+      for (int index = 0; index < keys.length; index++) {
+        lists.addList(recentVersions.getOrDefault(index, checkpointed.getList(index)));
+      }
+    }
   }
 
   /** Like {@link #readAppliedLists}, from the secondary index alone. */
-  public ByteBuffer[] readAppliedIndex(long[] keys) {
-    ByteBuffer[] records =
-        readAppliedLists(Arrays.stream(keys).map(BucketIndex::findRecordKey).toArray());
-    ByteBuffer[] lists = new ByteBuffer[keys.length];
-    Arrays.setAll(lists, index -> BucketIndex.extractElements(records[index], keys[index]));
-    return lists;
+  public void readAppliedIndex(long[] keys, EncodedLists lists) {
+    EncodedLists records = new EncodedLists();
+    readAppliedLists(Arrays.stream(keys).map(BucketIndex::findRecordKey).toArray(), records);
+    lists.reset(keys.length);
+    for (int index = 0; index < keys.length; index++) {
+      lists.addList(BucketIndex.extractElements(records.getList(index), keys[index]));
+    }
   }
 
   private synchronized Int2ObjectMap<ByteBuffer> findRecentVersions(long[] keys) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.EngineFixture;
-import io.isoproof.databases.reference.protocol.ScanCodec;
+import io.isoproof.databases.reference.protocol.EncodedLists;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -101,8 +101,9 @@ class CheckpointStoreTest {
               .<MicroOperation>mapToObj(MicroOperation.Read::new)
               .toList();
 
-      long[] keys = ScanCodec.readKeys(ScanCodec.encodeKeys(reads));
-      ScanCodec.decodeLists(ScanCodec.encodeLists(store.engine.readAppliedLists(keys)), reads);
+      EncodedLists lists = new EncodedLists();
+      store.engine.readAppliedLists(reads.stream().mapToLong(MicroOperation::key).toArray(), lists);
+      lists.decodeLists(reads::get);
 
       assertThat(reads)
           .extracting(read -> Arrays.toString(((MicroOperation.Read) read).getResult()))
