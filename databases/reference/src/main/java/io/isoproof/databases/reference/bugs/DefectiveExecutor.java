@@ -37,8 +37,8 @@ abstract class DefectiveExecutor extends TransactionExecutor {
     boolean mayCommit = super.executeTransaction(transaction, output);
     if (firingCount > previousFiringCount && firingCount <= MAX_LOGGED_FIRING_COUNT) {
       LOGGER.info(
-          "The bug fired in {}, which {}.",
-          transaction.getOperations(),
+          "The bug fired in the transaction with {}, which {}.",
+          transaction.getAppends(),
           mayCommit ? "proceeds" : "aborts");
     }
     return mayCommit;
