@@ -30,7 +30,7 @@ import java.util.TreeMap;
 
 /**
  * Rewrites a generated sweep as workers record it for each node: digests for the ranges that match,
- * and pinned lists for the keys that those leave out. One thread owns an instance.
+ * and pinned lists for the keys that those leave out. A read that names its node is kept. One thread owns an instance.
  */
 final class DigestSweep {
   private final ExpectedDigests expected;
@@ -73,7 +73,7 @@ final class DigestSweep {
         new BatchVisitor() {
           @Override
           public void visitCompletion(Completion completion, Request reads) {
-            remainingTransactionCount++;
+            remainingTransactionCount += completion.node() == null ? 1 : 0;
             for (MicroOperation operation : reads.toMicroOperations()) {
               if (isDigested(operation.key())) {
                 sums.computeIfAbsent(KeyRanges.findFirstKey(operation.key()), _ -> new ListSum())
@@ -91,7 +91,11 @@ final class DigestSweep {
           @Override
           public void visitCompletion(Completion completion, Request reads) {
             nextInvocationByStream.putIfAbsent(batch.stream(), completion.invocation());
-            addLists(completion, reads.toMicroOperations());
+            if (completion.node() != null) {
+              addTransaction(completion, reads, completion.node());
+              return;
+            }
+            addLists(completion, reads);
             addDigests(
                 completion, Math.ceilDiv(unrecordedDigests.size(), remainingTransactionCount--));
           }
@@ -109,9 +113,10 @@ final class DigestSweep {
   /**
    * A read of a range that differs is conclusive on one node, so that it can prove a lost write.
    */
-  private void addLists(Completion original, List<MicroOperation> reads) {
+  private void addLists(Completion original, Request originalRequest) {
+    List<MicroOperation> reads = originalRequest.toMicroOperations();
     boolean isPinned =
-        reads.stream()
+        originalRequest.getSweepKind() == SweepKind.PINNED || reads.stream()
             .allMatch(read -> digestsByRange.containsKey(KeyRanges.findFirstKey(read.key())));
     List<MicroOperation> listedReads =
         reads.stream().filter(read -> !isDigested(read.key())).toList();
@@ -122,7 +127,7 @@ final class DigestSweep {
         request.addRead(listedReads.get(index).key());
         request.setResult(index, values, 0, values.length);
       }
-      addTransaction(original, node);
+      addTransaction(original, request, "n" + (node + 1));
     }
   }
 
@@ -138,29 +143,29 @@ final class DigestSweep {
                     streamsWithDigest.add(stream) ? expected.batchCounts() : null,
                     digest)
                 .encodeJson());
-        addTransaction(original, node);
+        addTransaction(original, request, "n" + (node + 1));
       }
     }
   }
 
-  /** Adds {@link #request} with the process and the times of {@code original}. */
-  private void addTransaction(Completion original, int nodeIndex) {
+  /** Adds {@code reads} with the process and the times of {@code original}. */
+  private void addTransaction(Completion original, Request reads, String node) {
     long invocation = nextInvocationByStream.merge(original.timing().stream(), 1L, Long::sum) - 1;
     if (isBatchEmpty) {
       encoder.setNextInvocation(invocation);
       isBatchEmpty = false;
     }
-    encoder.addInvocation(request);
+    encoder.addInvocation(reads);
     encoder.addCompletion(
         new Completion(
             invocation,
             original.outcome(),
             original.process(),
             original.timing(),
-            "n" + (nodeIndex + 1),
+            node,
             null,
             null),
-        request);
+        reads);
   }
 
   private boolean isDigested(long key) {

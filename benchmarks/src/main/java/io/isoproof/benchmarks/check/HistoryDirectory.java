@@ -3,6 +3,10 @@ package io.isoproof.benchmarks.check;
 import io.isoproof.benchmarks.generator.GeneratorOptions;
 import io.isoproof.benchmarks.generator.HistoryGenerator;
 import java.io.Closeable;
+import io.isoproof.benchmarks.generator.RunOptions;
+import io.isoproof.benchmarks.generator.RunSimulation;
+import io.isoproof.transport.Json;
+import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -57,6 +61,19 @@ final class HistoryDirectory implements Closeable {
       runCommand(command, Redirect.to(partial.toFile()));
     }
     return Files.move(partial, history);
+  }
+
+  /** Generates the history at {@link #getRunPath} unless it exists. */
+  RunSimulation.Result prepareSimulatedRun(RunOptions runOptions) throws IOException {
+    File resultFile = directory.resolve("simulation.json").toFile();
+    if (!resultFile.exists()) {
+      Json.MAPPER.writeValue(resultFile, RunSimulation.generateRun(runOptions, clearPath("run")));
+    }
+    return Json.MAPPER.readValue(resultFile, RunSimulation.Result.class);
+  }
+
+  Path getRunPath() {
+    return directory.resolve("run");
   }
 
   /** Deletes the entry {@code name} of this directory if it exists, and returns its path. */

@@ -20,6 +20,14 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.config.TestFileParser;
 import io.isoproof.run.incident.Incidents;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.benchmarks.generator.RunOptions;
+import io.isoproof.benchmarks.generator.RunSimulation;
+import io.isoproof.checker.AnomalyCount;
+import io.isoproof.workload.generator.KeyLayout;
+import java.util.HashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +56,7 @@ import picocli.CommandLine.Spec;
     footer = {
       "%nExample:",
       "  bin/benchmark live --transactions 360m --plant lost-update --workload-seconds 120",
+      "  bin/benchmark live --shapes default --transactions 72m --clusters 33 --streams 33 --workers 19800 --rate 200000",
       "  ISOPROOF_JAVA_OPTIONS=-XX:MaxRAM=4g bin/benchmark live --run runs/nightly"
     })
 @SuppressWarnings("NullAway.Init")
@@ -73,6 +82,25 @@ public final class LiveBenchmark implements Callable<Integer> {
       description = "Replay this recorded run instead of a generated history.")
   private @Nullable Path recordedRun;
 
+  @Option(
+      names = "--shapes",
+      paramLabel = "LIST",
+      description =
+          "Simulate the workload's own shapes: 'default', or a value of workload.shapes. Only"
+              + " --transactions, --seed, --workers, --streams and the options below apply.")
+  private @Nullable String shapes;
+
+  @Option(names = "--clusters", description = "With --shapes, the number of clusters.")
+  private int clusterCount = 1;
+
+  @Option(names = "--rate", description = "With --shapes, the simulated transactions a second.")
+  private int rate = NIGHTLY_TRANSACTIONS_PER_SECOND;
+
+  @Option(
+      names = "--lost-updates",
+      description = "With --shapes, the lost updates in the first cluster.")
+  private int lostUpdateCount = 1;
+
   @Option(names = "--workload-seconds", description = "The time in which the workload is replayed.")
   private int workloadSeconds = 10;
 
@@ -94,20 +122,39 @@ public final class LiveBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    GeneratorOptions options = historyArguments.toGeneratorOptions();
+    TestConfiguration configuration = findConfiguration(options);
+    RunOptions runOptions =
+        shapes == null
+            ? null
+            : new RunOptions(
+                options.seed(),
+                options.transactionCount(),
+                configuration.workload(),
+                clusterCount,
+                nodeCount,
+                lostUpdateCount);
     try (HistoryDirectory directory =
-        new HistoryDirectory(
-            historyArguments.toGeneratorOptions(), Scenario.STANDARD.toString(), cacheDirectory)) {
-      Path run =
-          recordedRun == null
-              ? directory.prepareHistory(HistoryFormat.RUN, List.of())
-              : recordedRun;
-      TestConfiguration configuration = findConfiguration(run);
+        runOptions == null
+            ? new HistoryDirectory(options, Scenario.STANDARD.toString(), cacheDirectory)
+            : new HistoryDirectory(options, "shapes-%08x".formatted(runOptions.toString().hashCode()), cacheDirectory)) {
+      Path run = recordedRun;
+      RunSimulation.Result simulated = null;
+      if (runOptions != null) {
+        simulated = directory.prepareSimulatedRun(runOptions);
+        run = directory.getRunPath();
+      } else if (run == null) {
+        run = directory.prepareHistory(HistoryFormat.RUN, List.of());
+      }
       String replayName = "replay-" + ProcessHandle.current().pid();
       for (int repeat = 0; repeat < repeatCount; repeat++) {
         for (List<String> launcher : Trial.listLaunchCommands(launchers)) {
           Path replayDirectory = directory.clearPath(replayName);
-          followReplay(launcher, configuration, run, replayDirectory);
-          compareWithColdCheck(configuration, replayDirectory);
+          followReplay(launcher, configuration, run, replayDirectory, createDigestQuery(runOptions, simulated));
+          CheckResult result = compareWithColdCheck(configuration, replayDirectory);
+          if (simulated != null) {
+            printCycleCount(result, simulated.lostUpdateCount());
+          }
         }
       }
       directory.clearPath(replayName);
@@ -115,24 +162,52 @@ public final class LiveBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  private TestConfiguration findConfiguration(Path run) {
+  private TestConfiguration findConfiguration(GeneratorOptions options) {
     if (recordedRun != null) {
-      try (RunHistory history = RunHistory.open(run)) {
+      try (RunHistory history = RunHistory.open(recordedRun)) {
         return RunLog.readFromHistory(history).findRunStart().orElseThrow().configuration();
       }
     }
-    GeneratorOptions options = historyArguments.toGeneratorOptions();
+    Map<String, Object> values = new HashMap<>(Map.of("workload.workers", options.workerCount()));
+    if (shapes == null) {
+      values.put("workload.live-keys", options.workload().liveKeyCount());
+      values.put("workload.appends-per-key", options.workload().appendsPerKey());
+    } else {
+      values.put("workload.processes", options.streamCount());
+      values.put("workload.rate", rate);
+      values.put("database.clusters", clusterCount);
+      values.put("database.nodes", nodeCount);
+      if (!shapes.equals("default")) {
+        values.put("workload.shapes", shapes);
+      }
+    }
     TestFileParser parser = new TestFileParser();
-    Map.of(
-            "workers", options.workerCount(),
-            "live-keys", options.workload().liveKeyCount(),
-            "appends-per-key", options.workload().appendsPerKey())
-        .forEach((key, value) -> parser.addOverride(key, "workload." + key, value.toString()));
+    values.forEach((path, value) -> parser.addOverride(path, path, value.toString()));
     return parser.parseTestFile(null).configuration();
   }
 
+  private static Function<RunReplay, ListDigests> createDigestQuery(
+      @Nullable RunOptions options, RunSimulation.@Nullable Result simulated) {
+    return replay -> {
+      InvocationCounts counts =
+          simulated == null ? InvocationCounts.of(replay.getTransactionCount()) : simulated.counts();
+      return new ListDigests(
+          1, replay.getBatchCounts(), options == null ? counts : options.rewindCounts(counts), counts);
+    };
+  }
+
+  private void printCycleCount(CheckResult result, int simulatedCount) {
+    long cycleCount =
+        result.anomalyCounts().stream()
+            .filter(count -> count.type().isCycle())
+            .mapToLong(AnomalyCount::count)
+            .sum();
+    command.commandLine().getOut().printf("%d cycles for %d lost updates%n", cycleCount, simulatedCount);
+  }
+
   private void followReplay(
-      List<String> launcher, TestConfiguration configuration, Path run, Path replayDirectory)
+      List<String> launcher, TestConfiguration configuration, Path run, Path replayDirectory,
+      Function<RunReplay, ListDigests> digestQuery)
       throws IOException, InterruptedException {
     try (ReplayRecorder recorder = new ReplayRecorder();
         FollowerProcess follower =
@@ -151,9 +226,7 @@ public final class LiveBenchmark implements Callable<Integer> {
       Thread.sleep(IDLE_TIME);
       long transactionCount = replay.getTransactionCount();
       var _ = stopwatch.takeInterval();
-      InvocationCounts counts = InvocationCounts.of(transactionCount);
-      ListDigests digestRequest = new ListDigests(1, replay.getBatchCounts(), counts, counts);
-      ExpectedDigests digests = follower.sendRequest(digestRequest, DigestsListed.class).digests();
+      ExpectedDigests digests = follower.sendRequest(digestQuery.apply(replay), DigestsListed.class).digests();
       String digestTime = stopwatch.takeInterval();
       if (recordedRun == null) {
         replay.digestSweep(Objects.requireNonNull(digests), nodeCount);
@@ -161,8 +234,12 @@ public final class LiveBenchmark implements Callable<Integer> {
       }
       replay.replaySweep(Duration.ofSeconds(sweepSeconds));
       String sweepTime = stopwatch.takeInterval();
+      Map<Integer, Long> firstKeys =
+          IntStream.range(0, configuration.database().countClusters())
+              .boxed()
+              .collect(Collectors.toMap(cluster -> cluster, KeyLayout::computeFirstKey));
       follower.sendRequest(
-          new ListIncompleteKeys(2, replay.getBatchCounts(), Map.of(0, 0L)), IncompleteKeys.class);
+          new ListIncompleteKeys(2, replay.getBatchCounts(), firstKeys), IncompleteKeys.class);
       String listTime = stopwatch.takeInterval();
       Thread.sleep(SHUTDOWN_TIME);
       var _ = stopwatch.takeInterval();
@@ -195,7 +272,7 @@ public final class LiveBenchmark implements Callable<Integer> {
         new ListIncompleteKeys(requestId, replay.getBatchCounts(), Map.of()), IncompleteKeys.class);
   }
 
-  private static void compareWithColdCheck(TestConfiguration configuration, Path run)
+  private static CheckResult compareWithColdCheck(TestConfiguration configuration, Path run)
       throws IOException {
     CheckOptions options =
         CheckOptions.forModels(configuration.consistencyModels()).withAllModels(true);
@@ -211,6 +288,7 @@ public final class LiveBenchmark implements Callable<Integer> {
           .equals(mapper.readTree(run.resolve(ResultsJson.FILE_NAME).toFile()))) {
         throw new IllegalStateException("wrong answer: the live and the cold result differ");
       }
+      return result;
     }
   }
 

@@ -35,11 +35,11 @@ final class SimulatedClocks {
     }
   }
 
-  SimulatedClocks(GeneratorOptions options) {
-    seed = options.seed();
-    processIds = options.getProcessIds();
+  SimulatedClocks(long seed, ProcessIds processIds) {
+    this.seed = seed;
+    this.processIds = processIds;
     SplittableRandom random = new SplittableRandom(seed);
-    streams = Stream.generate(() -> new Clock(random)).limit(options.streamCount()).toList();
+    streams = Stream.generate(() -> new Clock(random)).limit(processIds.streamCount()).toList();
     recorders = Stream.generate(() -> new Clock(random)).limit(RECORDER_COUNT).toList();
   }
 

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * an event, where a heap would dominate the simulation. The simulation thread owns it.
  */
 final class TimerWheel {
-  private static final int TICK_MICROS = 8;
+  static final int TICK_MICROS = 8;
   private static final int BUCKET_COUNT = 1 << 16;
   private static final int NONE = -1;
 
