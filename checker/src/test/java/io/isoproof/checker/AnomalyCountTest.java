@@ -1,5 +1,6 @@
 package io.isoproof.checker;
 
+import java.util.stream.Stream;
 import static io.isoproof.checker.Histories.ALL_MODELS;
 import static io.isoproof.checker.Histories.parseHistory;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +91,26 @@ class AnomalyCountTest {
         .extracting(
             AnomalyCount::type, AnomalyCount::unit, AnomalyCount::count, AnomalyCount::exact)
         .containsExactly(tuple(AnomalyType.G_NONADJACENT_ITEM, CountUnit.OTHER_CYCLE, 3L, false));
+  }
+
+  /** In each cycle, the first writer precedes the third in real time too. */
+  @Test
+  void cyclesOfDataEdgesAreCountedDespiteShorterRealtimeCycles() {
+    List<String> lines = new ArrayList<>();
+    for (String key : List.of("x", "y", "z")) {
+      Stream.of("aK1 @0-1", "aK2 @2-3", "aK3 @4-5", "rK aK4 @0-6", "rK1234 @7-8")
+          .forEach(line -> lines.add(line.replace("K", key)));
+    }
+
+    CheckResult result =
+        Checker.check(
+            parseHistory(lines.toArray(String[]::new)),
+            CheckOptions.forModels(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION));
+
+    assertThat(result.anomalyCounts())
+        .filteredOn(count -> count.type() == AnomalyType.G_SINGLE_ITEM)
+        .extracting(AnomalyCount::count)
+        .containsExactly(3L);
   }
 
   @Test

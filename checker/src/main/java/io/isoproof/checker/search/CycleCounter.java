@@ -1,5 +1,8 @@
 package io.isoproof.checker.search;
 
+import java.util.stream.Collectors;
+import java.util.EnumSet;
+import io.isoproof.proof.OrderScope;
 import io.isoproof.checker.count.AnomalyHistograms;
 import io.isoproof.checker.count.TransactionOrigins;
 import io.isoproof.checker.graph.DependencyGraph;
@@ -32,13 +35,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class CycleCounter {
   private static final int MAX_RECOUNTED_PAGE_COUNT = 4;
 
+  /** A page with at most this many transactions in pairs gets a larger budget for other cycles. */
+  private static final int MAX_SPARSE_RANK_COUNT = 16;
+
   /**
    * A page to count.
    *
    * @param cyclicTypes the widest types of which it may own a cycle
+   * @param cyclicDataTypes the same among {@link #widestDataTypes}
    * @param firstOverlappingPage the first page with a transaction that one of its own may precede
    */
-  private record Query(int pageIndex, List<AnomalyType> cyclicTypes, int firstOverlappingPage) {}
+  private record Query(int pageIndex, List<AnomalyType> cyclicTypes, List<AnomalyType> cyclicDataTypes, int firstOverlappingPage) {}
 
   private record PageCounts(
       Query query,
@@ -55,6 +62,10 @@ public final class CycleCounter {
   private final WorkerPool pool;
   private final TransactionOrigins origins;
   private final List<AnomalyType> widestTypes;
+
+  /** The widest types without process and real-time edges, except for {@link #widestTypes}. */
+  private final List<AnomalyType> widestDataTypes;
+
   private final boolean usesRealtime;
   private final CycleClassifier classifier;
   private final WorkerLocal<PairCounter> pairCounters;
@@ -81,6 +92,14 @@ public final class CycleCounter {
     this.origins = origins;
     timeline = timelines.getMainTimeline();
     widestTypes = CycleTypes.listWidestTypes(types);
+    widestDataTypes =
+        CycleTypes.listWidestTypes(
+                types.stream()
+                    .filter(type -> type.getOrderScope() == OrderScope.NONE)
+                    .collect(Collectors.toCollection(() -> EnumSet.noneOf(AnomalyType.class))))
+            .stream()
+            .filter(type -> !widestTypes.contains(type))
+            .toList();
     List<CycleAutomaton> automata = widestTypes.stream().map(CycleAutomaton::new).toList();
     usesRealtime = automata.stream().anyMatch(CycleAutomaton::usesRealtime);
     int minRootLevel = automata.stream().mapToInt(CycleAutomaton::getMinRootLevel).min().orElse(0);
@@ -106,7 +125,7 @@ public final class CycleCounter {
         removePage(page);
         continue;
       }
-      Query query = new Query(page, cyclicTypes, versions.findFirstPageAfter(minEnd, page));
+      Query query = new Query(page, cyclicTypes, search.selectPossibleTypes(page, widestDataTypes), versions.findFirstPageAfter(minEnd, page));
       PageCounts counts = countsByPage.get(page);
       if (counts == null
           || !counts.query().equals(query)
@@ -217,11 +236,15 @@ public final class CycleCounter {
             });
     LongCycleCounter longCounter =
         new LongCycleCounter(timelines, classifier, edges, histograms, countedRanks);
-    for (AnomalyType type : query.cyclicTypes()) {
+    boolean isSparse = countedRanks.size() <= MAX_SPARSE_RANK_COUNT;
+    // An order edge can shorten a cycle of data edges to one of a type that no proof confirms.
+    List<AnomalyType> types = new ArrayList<>(isSparse ? query.cyclicDataTypes() : List.of());
+    types.addAll(query.cyclicTypes());
+    for (AnomalyType type : types) {
       // The search for G0 depends on which commits are certain, which no version reflects.
       if (!type.isWriteCycle()) {
         DepthFirstSearch depthFirst = search.getDepthFirstSearch(workerIndex);
-        longCounter.countPage(query.pageIndex(), type, depthFirst);
+        longCounter.countPage(query.pageIndex(), type, depthFirst, isSparse);
         footprint.addSearch(depthFirst, versions);
       }
     }

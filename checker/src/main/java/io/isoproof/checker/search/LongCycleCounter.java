@@ -19,6 +19,9 @@ final class LongCycleCounter {
   /** The budget of the depth-first search for one type, and that of its breadth-first searches. */
   private static final int VISITS_PER_PAGE = 8192;
 
+  /** The depth-first budget that reaches the last roots of a page with thousands of workers. */
+  private static final int VISITS_PER_SPARSE_PAGE = 8 * VISITS_PER_PAGE;
+
   private static final int VISITS_PER_START = 1024;
 
   private final DependencyGraph graph;
@@ -47,14 +50,18 @@ final class LongCycleCounter {
     subgraphs = new SlidingSubgraph(graph, timelines);
   }
 
-  /** Counts cycles of {@code type} and of the types that it includes. */
-  void countPage(int pageIndex, AnomalyType type, DepthFirstSearch depthFirst) {
+  /**
+   * Counts cycles of {@code type} and of the types that it includes.
+   *
+   * @param isSparse whether the page has few pairs, so that each other cycle matters
+   */
+  void countPage(int pageIndex, AnomalyType type, DepthFirstSearch depthFirst, boolean isSparse) {
     remainingVisits = VISITS_PER_PAGE;
     subgraph = null;
     depthFirst.searchPages(
         CycleTypes.getSearchedType(type),
         IntList.of(pageIndex),
-        VISITS_PER_PAGE,
+        isSparse ? VISITS_PER_SPARSE_PAGE : VISITS_PER_PAGE,
         node -> {
           if (!countedRanks.contains(CycleAutomaton.getVertex(node))) {
             countCycle(pageIndex, findCycleThrough(node, type, depthFirst.getRoot()));
