@@ -1,6 +1,5 @@
 package io.isoproof.checker;
 
-import java.util.stream.Stream;
 import static io.isoproof.checker.Histories.ALL_MODELS;
 import static io.isoproof.checker.Histories.parseHistory;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The oracle's histories are too small for these properties of the counts. */

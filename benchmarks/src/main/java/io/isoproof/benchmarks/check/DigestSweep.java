@@ -30,7 +30,8 @@ import java.util.TreeMap;
 
 /**
  * Rewrites a generated sweep as workers record it for each node: digests for the ranges that match,
- * and pinned lists for the keys that those leave out. A read that names its node is kept. One thread owns an instance.
+ * and pinned lists for the keys that those leave out. A read that names its node is kept. One
+ * thread owns an instance.
  */
 final class DigestSweep {
   private final ExpectedDigests expected;
@@ -116,8 +117,9 @@ final class DigestSweep {
   private void addLists(Completion original, Request originalRequest) {
     List<MicroOperation> reads = originalRequest.toMicroOperations();
     boolean isPinned =
-        originalRequest.getSweepKind() == SweepKind.PINNED || reads.stream()
-            .allMatch(read -> digestsByRange.containsKey(KeyRanges.findFirstKey(read.key())));
+        originalRequest.getSweepKind() == SweepKind.PINNED
+            || reads.stream()
+                .allMatch(read -> digestsByRange.containsKey(KeyRanges.findFirstKey(read.key())));
     List<MicroOperation> listedReads =
         reads.stream().filter(read -> !isDigested(read.key())).toList();
     for (int node = 0; node < nodeCount && !listedReads.isEmpty(); node++) {

@@ -2,10 +2,10 @@ package io.isoproof.benchmarks.check;
 
 import io.isoproof.benchmarks.generator.GeneratorOptions;
 import io.isoproof.benchmarks.generator.HistoryGenerator;
-import java.io.Closeable;
 import io.isoproof.benchmarks.generator.RunOptions;
 import io.isoproof.benchmarks.generator.RunSimulation;
 import io.isoproof.transport.Json;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

@@ -2,6 +2,9 @@ package io.isoproof.benchmarks.check;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.isoproof.benchmarks.generator.GeneratorOptions;
+import io.isoproof.benchmarks.generator.RunOptions;
+import io.isoproof.benchmarks.generator.RunSimulation;
+import io.isoproof.checker.AnomalyCount;
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
@@ -20,24 +23,21 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.config.TestFileParser;
 import io.isoproof.run.incident.Incidents;
 import io.isoproof.run.log.RunLog;
-import io.isoproof.benchmarks.generator.RunOptions;
-import io.isoproof.benchmarks.generator.RunSimulation;
-import io.isoproof.checker.AnomalyCount;
 import io.isoproof.workload.generator.KeyLayout;
-import java.util.HashMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -137,7 +137,10 @@ public final class LiveBenchmark implements Callable<Integer> {
     try (HistoryDirectory directory =
         runOptions == null
             ? new HistoryDirectory(options, Scenario.STANDARD.toString(), cacheDirectory)
-            : new HistoryDirectory(options, "shapes-%08x".formatted(runOptions.toString().hashCode()), cacheDirectory)) {
+            : new HistoryDirectory(
+                options,
+                "shapes-%08x".formatted(runOptions.toString().hashCode()),
+                cacheDirectory)) {
       Path run = recordedRun;
       RunSimulation.Result simulated = null;
       if (runOptions != null) {
@@ -150,7 +153,12 @@ public final class LiveBenchmark implements Callable<Integer> {
       for (int repeat = 0; repeat < repeatCount; repeat++) {
         for (List<String> launcher : Trial.listLaunchCommands(launchers)) {
           Path replayDirectory = directory.clearPath(replayName);
-          followReplay(launcher, configuration, run, replayDirectory, createDigestQuery(runOptions, simulated));
+          followReplay(
+              launcher,
+              configuration,
+              run,
+              replayDirectory,
+              createDigestQuery(runOptions, simulated));
           CheckResult result = compareWithColdCheck(configuration, replayDirectory);
           if (simulated != null) {
             printCycleCount(result, simulated.lostUpdateCount());
@@ -190,9 +198,14 @@ public final class LiveBenchmark implements Callable<Integer> {
       @Nullable RunOptions options, RunSimulation.@Nullable Result simulated) {
     return replay -> {
       InvocationCounts counts =
-          simulated == null ? InvocationCounts.of(replay.getTransactionCount()) : simulated.counts();
+          simulated == null
+              ? InvocationCounts.of(replay.getTransactionCount())
+              : simulated.counts();
       return new ListDigests(
-          1, replay.getBatchCounts(), options == null ? counts : options.rewindCounts(counts), counts);
+          1,
+          replay.getBatchCounts(),
+          options == null ? counts : options.rewindCounts(counts),
+          counts);
     };
   }
 
@@ -202,11 +215,17 @@ public final class LiveBenchmark implements Callable<Integer> {
             .filter(count -> count.type().isCycle())
             .mapToLong(AnomalyCount::count)
             .sum();
-    command.commandLine().getOut().printf("%d cycles for %d lost updates%n", cycleCount, simulatedCount);
+    command
+        .commandLine()
+        .getOut()
+        .printf("%d cycles for %d lost updates%n", cycleCount, simulatedCount);
   }
 
   private void followReplay(
-      List<String> launcher, TestConfiguration configuration, Path run, Path replayDirectory,
+      List<String> launcher,
+      TestConfiguration configuration,
+      Path run,
+      Path replayDirectory,
       Function<RunReplay, ListDigests> digestQuery)
       throws IOException, InterruptedException {
     try (ReplayRecorder recorder = new ReplayRecorder();
@@ -226,7 +245,8 @@ public final class LiveBenchmark implements Callable<Integer> {
       Thread.sleep(IDLE_TIME);
       long transactionCount = replay.getTransactionCount();
       var _ = stopwatch.takeInterval();
-      ExpectedDigests digests = follower.sendRequest(digestQuery.apply(replay), DigestsListed.class).digests();
+      ExpectedDigests digests =
+          follower.sendRequest(digestQuery.apply(replay), DigestsListed.class).digests();
       String digestTime = stopwatch.takeInterval();
       if (recordedRun == null) {
         replay.digestSweep(Objects.requireNonNull(digests), nodeCount);

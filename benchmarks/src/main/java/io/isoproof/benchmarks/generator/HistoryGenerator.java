@@ -23,7 +23,8 @@ public final class HistoryGenerator {
       throws IOException {
     Epochs epochs = Epochs.divideHistory(options, minEpochLength);
     List<KeyArchive> archives = new ArrayList<>();
-    try (BlockPipeline pipeline = new BlockPipeline(new SimulatedClocks(options.seed(), options.getProcessIds()), sink)) {
+    try (BlockPipeline pipeline =
+        new BlockPipeline(new SimulatedClocks(options.seed(), options.getProcessIds()), sink)) {
       while (archives.size() < epochs.count()) {
         int epoch = archives.size();
         KeyArchive archive = new KeyArchive(scratchDirectory);

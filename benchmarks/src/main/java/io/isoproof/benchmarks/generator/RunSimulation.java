@@ -81,7 +81,8 @@ public final class RunSimulation {
     stores = Stream.generate(SnapshotStore::new).limit(clusterCount).toList();
     generators =
         IntStream.range(0, options.workload().processCount())
-            .mapToObj(stream -> new TransactionGenerator(layouts.get(stream % clusterCount), stream))
+            .mapToObj(
+                stream -> new TransactionGenerator(layouts.get(stream % clusterCount), stream))
             .toList();
     invocationCounts = new long[layouts.getFirst().countKeySpaces()];
   }
@@ -145,7 +146,8 @@ public final class RunSimulation {
       node = "n" + (clusterIndex * options.nodeCount() + indexInCluster % options.nodeCount() + 1);
       role = roles.findRole(indexInCluster);
       int workerCount = options.workload().workerCount();
-      intervalMicros = 1e6 / roles.computeRate(role.kind(), options.workload().rate() / workerCount);
+      intervalMicros =
+          1e6 / roles.computeRate(role.kind(), options.workload().rate() / workerCount);
       long delay = (long) RETIREMENT_READ_DELAY * role.kindCount() * options.clusterCount();
       retiredKeys =
           IntStream.range(0, invocationCounts.length)

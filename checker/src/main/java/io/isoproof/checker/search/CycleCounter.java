@@ -1,8 +1,5 @@
 package io.isoproof.checker.search;
 
-import java.util.stream.Collectors;
-import java.util.EnumSet;
-import io.isoproof.proof.OrderScope;
 import io.isoproof.checker.count.AnomalyHistograms;
 import io.isoproof.checker.count.TransactionOrigins;
 import io.isoproof.checker.graph.DependencyGraph;
@@ -16,16 +13,19 @@ import io.isoproof.checker.storage.Extent;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.Timing;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.OrderScope;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 
 /**
  * Counts the cycles of some types in the pages where a {@link CycleSearch} has not ruled them out.
@@ -45,7 +45,11 @@ public final class CycleCounter {
    * @param cyclicDataTypes the same among {@link #widestDataTypes}
    * @param firstOverlappingPage the first page with a transaction that one of its own may precede
    */
-  private record Query(int pageIndex, List<AnomalyType> cyclicTypes, List<AnomalyType> cyclicDataTypes, int firstOverlappingPage) {}
+  private record Query(
+      int pageIndex,
+      List<AnomalyType> cyclicTypes,
+      List<AnomalyType> cyclicDataTypes,
+      int firstOverlappingPage) {}
 
   private record PageCounts(
       Query query,
@@ -125,7 +129,12 @@ public final class CycleCounter {
         removePage(page);
         continue;
       }
-      Query query = new Query(page, cyclicTypes, search.selectPossibleTypes(page, widestDataTypes), versions.findFirstPageAfter(minEnd, page));
+      Query query =
+          new Query(
+              page,
+              cyclicTypes,
+              search.selectPossibleTypes(page, widestDataTypes),
+              versions.findFirstPageAfter(minEnd, page));
       PageCounts counts = countsByPage.get(page);
       if (counts == null
           || !counts.query().equals(query)

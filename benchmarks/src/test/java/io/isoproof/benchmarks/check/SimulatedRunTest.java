@@ -18,7 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class RunSimulationTest {
+class SimulatedRunTest {
   private static final int LOST_UPDATE_COUNT = 8;
 
   /** The 35 simulated seconds have every default shape, and an outage of each cluster. */
@@ -43,7 +43,8 @@ class RunSimulationTest {
       CheckResult result =
           Checker.check(
               history,
-              CheckOptions.forModels(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION).withThreadCount(2));
+              CheckOptions.forModels(ConsistencyModel.STRONG_SNAPSHOT_ISOLATION)
+                  .withThreadCount(2));
       assertThat(result.clusterVerdicts()).isEqualTo(Map.of(0, Verdict.INVALID, 1, Verdict.VALID));
       assertThat(result.statistics().indeterminateCount()).isPositive();
       assertThat(
