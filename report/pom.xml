@@ -63,6 +63,18 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>${project.basedir}/../tools</directory>
+        <targetPath>io/isoproof/report/explain</targetPath>
+        <includes>
+          <include>verify_proof.py</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <groupId>gg.jte</groupId>

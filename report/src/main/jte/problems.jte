@@ -1,4 +1,5 @@
 @import io.isoproof.history.Gap
+@import io.isoproof.report.ExplainHint
 @import io.isoproof.report.Report
 @import io.isoproof.report.html.FaultView
 @import io.isoproof.report.html.Limits
@@ -36,4 +37,7 @@
     </ul>
     @template.omittedRows(rowCount = gaps.size())
   </section>
+@endif
+@if(ExplainHint.appliesTo(report))
+  <p id="explain"><span class="note">For a bug report, run this in the run's directory:</span> <code class="command">${ExplainHint.formatCommand(".")}</code></p>
 @endif

@@ -34,6 +34,7 @@ public final class Main {
           CheckCommand.class,
           VerifyCommand.class,
           ReportCommand.class,
+          ExplainCommand.class,
           ExportCommand.class,
           ImportCommand.class,
           ConformanceCommand.class,

@@ -22,6 +22,7 @@ import io.isoproof.recorder.HistoryReader;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.network.NetworkHistoryReader;
 import io.isoproof.report.CheckReport;
+import io.isoproof.report.explain.KeyTimelines;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.report.output.ReportWarmUp;
 import io.isoproof.run.config.TestConfiguration;
@@ -32,6 +33,7 @@ import io.isoproof.run.log.ControlStreams;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.ProofClusters;
 import io.isoproof.run.outcome.ProofShapes;
+import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -41,6 +43,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -324,6 +327,8 @@ final class RunFollower {
                         .filter(record -> !stored.contains(record)))
                 .toList());
     CheckReport report = new CheckReport(directory.toString(), checkedHistory, result, log);
+    CompletableFuture<Void> timelines =
+        CompletableFuture.runAsync(() -> storeTimelines(checkedHistory, result));
     StringWriter text = new StringWriter();
     BadInputException failure = null;
     try {
@@ -332,6 +337,7 @@ final class RunFollower {
     } catch (BadInputException e) {
       failure = e;
     }
+    timelines.join();
     CheckFinished reply =
         new CheckFinished(
             report.outcome().kind(),
@@ -342,6 +348,24 @@ final class RunFollower {
             true,
             request.unacknowledgedRecords().size());
     return failure == null ? reply : reply.withoutFiles(ErrorMessages.describeError(failure));
+  }
+
+  /**
+   * Only a local run has its manifest here, and its history at hand for {@code isoproof explain}.
+   */
+  private void storeTimelines(HistorySource checkedHistory, CheckResult result) {
+    if (result.proofs().isEmpty() || new RunFiles(directory).hasManifest()) {
+      return;
+    }
+    try {
+      KeyTimelines.storeTimelines(
+          checkedHistory,
+          result.proofs().values().stream().flatMap(List::stream).toList(),
+          directory);
+    } catch (IOException | RuntimeException e) {
+      System.err.println(
+          "cannot write " + KeyTimelines.FILE_NAME + ": " + e); // The verdict stands.
+    }
   }
 
   private void announceAnomaly(Proof proof) {

@@ -44,6 +44,9 @@ public final class TextReport {
     text.addIncidents(report.listIncidentRows());
     report.findLeadingProof().ifPresent(file -> text.addAnomaly(report, file, outputDirectory));
     if (outputDirectory != null) {
+      if (ExplainHint.appliesTo(report) && outputDirectory.equals(Path.of(report.historyPath()))) {
+        text.lines.add("Bug report: " + ExplainHint.formatCommand(report.historyPath()));
+      }
       text.lines.add("Results: " + outputDirectory);
     }
     return Formats.replaceUnprintable(String.join("\n", text.lines)) + "\n";

@@ -256,6 +256,13 @@ class CellRunTest {
       assertThat(resolveCell(run, 1).directory().resolve(cluster.at("/proofs/0").asText()))
           .isRegularFile();
       assertThat(resolveCell(run, 1).directory().resolve("logs/agent2/c2n1.log")).exists();
+      var explanation =
+          IsoproofProcess.runCommand(directory, "explain", run.getDirectory(), "-d", "bundle");
+      assertThat(explanation.exitCode()).as("%s", explanation).isZero();
+      assertThat(directory.resolve("bundle/README.md")).content().contains("in cluster c2");
+      assertThat(directory.resolve("bundle/test.yaml")).content().contains("bug: stale-read");
+      assertThat(directory.resolve("bundle/timelines.txt")).content().contains("c2n");
+      assertThat(directory.resolve("bundle/logs/c2n1.log")).exists();
       awaitIdleAgents(1, 2);
     }
   }

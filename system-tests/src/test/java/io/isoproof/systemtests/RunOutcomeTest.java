@@ -32,6 +32,12 @@ class RunOutcomeTest {
       assertThat(run.awaitExit(4).standardOutput())
           .contains(": unhealthy", "node-exits failed: n1");
       verifyOutcome(run, 4, Verdict.VALID);
+      IsoproofProcess.runCommand(directory, "explain", run.getDirectory(), "-d", "bundle");
+      assertThat(directory.resolve("bundle/README.md"))
+          .content()
+          .startsWith("# node-exits in reference")
+          .contains("It began at ");
+      assertThat(directory.resolve("bundle/logs/n1.log")).exists();
     }
   }
 

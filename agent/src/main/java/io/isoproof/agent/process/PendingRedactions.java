@@ -25,6 +25,7 @@ final class PendingRedactions {
    */
   record Entry(Set<String> digests, Set<String> logFiles) {}
 
+  static final String DIRECTORY = "pending-redactions";
   private static final String SUFFIX = ".json";
 
   private final Path directory;
@@ -65,6 +66,11 @@ final class PendingRedactions {
         .filter(name -> name.endsWith(SUFFIX))
         .map(name -> name.substring(0, name.length() - SUFFIX.length()))
         .toList();
+  }
+
+  /** Returns whether the agent with {@code stateDirectory} has given {@code node} a secret. */
+  static boolean hasEntry(Path stateDirectory, String node) {
+    return Files.exists(stateDirectory.resolve(DIRECTORY, node + SUFFIX));
   }
 
   void deleteEntries() throws IOException {

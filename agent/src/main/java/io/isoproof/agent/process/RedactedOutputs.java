@@ -33,6 +33,14 @@ public record RedactedOutputs(Path stateDirectory) {
     return limit;
   }
 
+  /** Returns whether {@code node} was given a secret, and none of its output is redacted yet. */
+  public static boolean awaitsRedaction(Path runDirectory, String node) throws IOException {
+    Path output = new RunDirectory(runDirectory).resolveLog(node);
+    return readLengthLimit(runDirectory, output) == Long.MAX_VALUE
+        && DurableFiles.listDirectory(runDirectory.resolve(RunDirectory.AGENTS)).stream()
+            .anyMatch(state -> PendingRedactions.hasEntry(state, node));
+  }
+
   private Path resolveLengthFile(Path output) {
     return stateDirectory.resolve("redacted-lengths", output.getFileName() + ".json");
   }

@@ -42,7 +42,13 @@ import org.jspecify.annotations.Nullable;
 public final class CheckerSupervisor {
   private static final String NAME = TestConfiguration.CHECKER_NAME;
   public static final List<String> RESULT_PATHS =
-      List.of("results.json", "report.html", "junit.xml", "proofs", "permitted-proofs");
+      List.of(
+          "results.json",
+          "report.html",
+          "junit.xml",
+          "proofs",
+          "permitted-proofs",
+          "timelines.json");
 
   /** Is in the summary of an invalid run that has only announced proofs. */
   public static final String NO_REPORT_MESSAGE = "No checker finished, so there is no report.";

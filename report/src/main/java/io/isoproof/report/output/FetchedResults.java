@@ -4,9 +4,11 @@ import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.checker.Verdict;
 import io.isoproof.report.ProofFile;
 import io.isoproof.report.ResultsJson;
+import io.isoproof.report.explain.KeyTimelines;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 
 /** Stages the results that another machine has written, so that they destroy no stored proof. */
 public record FetchedResults(Path runDirectory) {
@@ -29,6 +31,13 @@ public record FetchedResults(Path runDirectory) {
     boolean keepsReport = hasReport && isStoredReportBetter();
     if (hasReport && !keepsReport) {
       ReportDirectory.installReport(staging, runDirectory);
+      Path timelines = staging.resolve(KeyTimelines.FILE_NAME);
+      if (Files.exists(timelines)) {
+        Files.move(
+            timelines,
+            runDirectory.resolve(KeyTimelines.FILE_NAME),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
     } else {
       addProofs(); // A check that did not finish leaves only the proofs that it announced.
     }

@@ -33,7 +33,7 @@ public final class ScheduleFormatter {
     output.append(header);
     long length = header.length();
     for (ScheduledFault fault : schedule) {
-      String line = formatFault(fault);
+      String line = formatFault(fault, /* namesCluster= */ true);
       length += line.length();
       if (length > MAX_LENGTH) {
         throw new ConfigurationException(
@@ -54,7 +54,8 @@ public final class ScheduleFormatter {
     return text.toString();
   }
 
-  private static String formatFault(ScheduledFault fault) {
+  /** Returns one line of the list {@code faults.schedule}. */
+  static String formatFault(ScheduledFault fault, boolean namesCluster) {
     FaultSpecification specification = fault.specification();
     StringJoiner entry = new StringJoiner(", ", "    - {", "}\n");
     entry.add("at: " + Quantities.formatMillis(fault.startMillis()));
@@ -63,7 +64,7 @@ public final class ScheduleFormatter {
     if (specification.role() != TargetRole.DATABASE) {
       entry.add("role: " + specification.role());
     }
-    if (specification.cluster() > 0) {
+    if (namesCluster && specification.cluster() > 0) {
       entry.add("cluster: " + specification.cluster());
     }
     specification.parameters().forEach((name, value) -> entry.add(name + ": " + value));
