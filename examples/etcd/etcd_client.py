@@ -9,12 +9,15 @@ import os
 import random
 import sys
 import threading
+import time
 from base64 import b64decode, b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection, HTTPException
+from pathlib import Path
 
 ADMINISTRATION_TIMEOUT_SECONDS = 1
+MEMBERSHIP_TIMEOUT_SECONDS = 3
 FAULT_TIMEOUT_SECONDS = 20
 
 
@@ -44,6 +47,38 @@ def is_leader(node):
             return status.get("leader") == status["header"]["member_id"]
     except (OSError, HTTPException):
         return False
+
+
+def format_peer_url(node):
+    return f"http://{node['host']}:{node['port'] + 1}"
+
+
+def call_any_node(nodes, excluded_url, function, deadline_seconds):
+    """Returns the result of function for the first connection on which it succeeds."""
+    while True:
+        node = random.choice([node for node in nodes if format_peer_url(node) != excluded_url])
+        try:
+            with closing(connect_to_node(node, MEMBERSHIP_TIMEOUT_SECONDS)) as connection:
+                return function(connection)
+        except (OSError, HTTPException):
+            if time.monotonic() > deadline_seconds:
+                raise
+            time.sleep(0.2)
+
+
+def remove_member(connection, peer_url):
+    """Removes the member with peer_url, if there is one."""
+    # The list of members is a local read, so a linearizable read brings the node up to date first.
+    send_request(connection, "kv/range", {"key": encode_text("members")})
+    for member in send_request(connection, "cluster/member/list", {})["members"]:
+        if peer_url in member["peerURLs"]:
+            send_request(connection, "cluster/member/remove", {"ID": member["ID"]})
+
+
+def sync_directory(path):
+    descriptor = os.open(path, os.O_RDONLY)
+    os.fsync(descriptor)
+    os.close(descriptor)
 
 
 def decode_list(range_response):
@@ -100,6 +135,11 @@ class EtcdProgram:
                           for response in responses if "response_range" in response]}
 
     def handle_apply_fault(self, request):
+        if request["kind"] == "remove-member":
+            peer_url = format_peer_url(request["node"])
+            call_any_node(self.run["nodes"], peer_url, lambda connection: remove_member(connection, peer_url),
+                          time.monotonic() + FAULT_TIMEOUT_SECONDS)
+            return {"evidence": f"no member has the URL {peer_url}"}
         with closing(connect_to_node(request["node"], FAULT_TIMEOUT_SECONDS)) as connection:
             header = send_request(connection, "maintenance/status", {})["header"]
             if request["kind"] == "compact":
@@ -111,7 +151,11 @@ class EtcdProgram:
             send_request(connection, "maintenance/transfer-leadership", {"targetID": successor["ID"]})
             return {"evidence": f"{successor['name']} is the leader"}
 
-    def handle_heal_fault(self, _request):
+    def handle_heal_fault(self, request):
+        if request["kind"] == "remove-member":
+            Path(request["directory"], "removed").touch()
+            sync_directory(request["directory"])
+            return {"evidence": "its next start joins as a new member"}
         return {"evidence": "nothing must be undone"}
 
     def serve_request(self, request):

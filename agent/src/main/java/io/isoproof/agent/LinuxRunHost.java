@@ -122,6 +122,17 @@ final class LinuxRunHost implements RunHost {
   }
 
   @Override
+  public List<String> listRemainingVoters(String node, List<String> removedNodes)
+      throws IOException {
+    return new PluginCalls(settings).listRemainingVoters(node, removedNodes);
+  }
+
+  @Override
+  public void awaitReplication(long faultId, String node, List<String> voters) throws IOException {
+    new PluginCalls(settings).awaitReplication(faultId, node, voters);
+  }
+
+  @Override
   public NetworkFaults getNetworkFaults() {
     return network;
   }
@@ -174,6 +185,8 @@ final class LinuxRunHost implements RunHost {
       case AgentRequest.ProbeMachine(String host, int port) -> probeMachine(host, port);
       case AgentRequest.CheckReadiness(String name) ->
           new PluginCalls(settings).checkReadiness(name);
+      case AgentRequest.CheckRejoin(String name, long faultId) ->
+          new PluginCalls(settings).checkRejoin(faultId, name);
       case AgentRequest.SetUpCluster(int index, boolean requiresOnePrimary) ->
           new PluginCalls(settings).setUpCluster(index, requiresOnePrimary);
     };

@@ -45,6 +45,15 @@ public interface FaultContext {
   /** Stops the node cleanly. */
   String stopNode() throws IOException;
 
+  /**
+   * Stops the node cleanly, commits an append, and empties the node's directory once each voter
+   * that the fault does not target has that append. Log files are kept. Only a fault with the
+   * effect {@link FaultEffect#REMOVES_NODE} may call it.
+   *
+   * @throws IOException if that takes longer than {@code timeouts.heal}. The data is then kept.
+   */
+  String wipeNode() throws IOException;
+
   /** Sends SIGSTOP to all of the node's processes. */
   String suspendNode() throws IOException;
 

@@ -8,11 +8,26 @@ public enum FaultEffect {
   SUSPENDS_NODE,
   /** The targets keep running. */
   IMPAIRS_NODE,
+  /**
+   * The targets are no members of their cluster until the heal, whether they run or not. They are a
+   * minority, and count as down until their own copies show an append from after the heal.
+   */
+  REMOVES_NODE,
   /** The targets' network links lose packets. */
   IMPAIRS_LINKS;
 
   /** Returns whether the targets do not run while the fault is active. */
   public boolean haltsTargets() {
     return this == STOPS_NODE || this == SUSPENDS_NODE;
+  }
+
+  /** Returns whether the targets count toward no majority while the fault is active. */
+  public boolean disablesTargets() {
+    return haltsTargets() || this == REMOVES_NODE;
+  }
+
+  /** Returns whether the application may wait for a clean stop of the targets. */
+  public boolean mayStopTargets() {
+    return this == STOPS_NODE || this == REMOVES_NODE;
   }
 }

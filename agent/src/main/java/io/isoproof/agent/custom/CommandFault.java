@@ -93,7 +93,7 @@ public record CommandFault(String kind, FaultEffect effect, Map<String, String> 
                       : context.stopNode())
                   + ", ";
           case SUSPENDS_NODE -> context.suspendNode() + ", ";
-          case IMPAIRS_NODE, IMPAIRS_LINKS -> "";
+          case IMPAIRS_NODE, REMOVES_NODE, IMPAIRS_LINKS -> "";
         };
     evidence += runCommand(FaultCommand.APPLY, context).requireSuccess();
     return hasCommand(FaultCommand.CONFIRM)

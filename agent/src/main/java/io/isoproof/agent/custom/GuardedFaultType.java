@@ -86,7 +86,7 @@ final class GuardedFaultType implements NodeFaultType {
     DurableFiles.syncPath(parent);
     DurableFiles.syncPath(Objects.requireNonNull(parent.getParent()));
     Duration stopTimeout =
-        getEffect() == FaultEffect.STOPS_NODE
+        getEffect().mayStopTargets()
             ? ProcessFaultContext.getControl(context).getStopTimeout()
             : Duration.ZERO;
     String evidence =

@@ -1,7 +1,9 @@
 package io.isoproof.agent.fault;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.isoproof.api.FaultType;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +29,19 @@ public sealed interface Fault {
    * A fault for the agents that supervise the named processes. The heal starts no worker process,
    * because the coordinator must give that a new stream ID. The name {@code
    * ProcessStatus.AGENT_PROCESS_NAME} kills the agent.
+   *
+   * @param removedNodes the targets on all agents if the fault removes nodes, and otherwise empty
    */
-  record ProcessFault(String kind, Map<String, String> parameters, List<String> processNames)
+  record ProcessFault(
+      String kind,
+      Map<String, String> parameters,
+      List<String> processNames,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> removedNodes)
       implements Fault {
+    public ProcessFault(String kind, Map<String, String> parameters, List<String> processNames) {
+      this(kind, parameters, processNames, List.of());
+    }
+
     public ProcessFault(FaultType type, List<String> processNames) {
       this(type.getName(), Map.of(), processNames);
     }

@@ -32,6 +32,10 @@ abstract class VolumeFault implements NodeFaultType {
           if (!control.hasRunDirectory()) {
             throw new IOException("it has never been ready, so its initialization is not synced");
           }
+          if (control.isRebuildingData()) {
+            throw new IOException(
+                "it has not been ready since a wipe, so its files are not synced");
+          }
           control.requireFilesOnVolume();
           return applyToVolume(context);
         });

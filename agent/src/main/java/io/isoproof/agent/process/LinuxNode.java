@@ -1,6 +1,7 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.log.LogFollower;
+import io.isoproof.agent.log.LogPaths;
 import io.isoproof.agent.monitor.ExitFile;
 import io.isoproof.agent.monitor.ExitFile.Exit;
 import io.isoproof.agent.monitor.ExitFile.Field;
@@ -16,6 +17,7 @@ import io.isoproof.transport.RequestFailedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +36,7 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(LinuxNode.class);
 
   private final ExitFile exitFile;
+  private final DirectoryWipe wipe;
   private final PortOwners portOwners;
   private final LogFollower logFollower;
   private final @Nullable NodeVolume volume;
@@ -50,9 +53,19 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   /** Null until this agent incarnation has asked the plugin for it. */
   private @Nullable List<String> stopCommand;
 
-  LinuxNode(Context context, int port, LogFollower logFollower, @Nullable NodeVolume volume)
+  LinuxNode(
+      Context context,
+      int port,
+      LogFollower logFollower,
+      NodeLogFiles logFiles,
+      @Nullable NodeVolume volume)
       throws IOException {
     super(context);
+    wipe =
+        new DirectoryWipe(
+            resolveDirectory(),
+            context.recordFile().resolveSibling(name + ".wipe"),
+            () -> listKeptFiles(logFiles));
     this.logFollower = logFollower;
     this.volume = volume;
     exitFile = new ExitFile(context.recordFile().resolveSibling(name + EXIT_FILE_SUFFIX));
@@ -120,6 +133,7 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
       if (volume != null) {
         volume.prepareStart(firstStart);
       }
+      wipe.completeInterruptedErasure();
       plan = planner.planNode(name, firstStart);
     } catch (IOException | RuntimeException e) {
       monitor.discardMonitor();
@@ -253,9 +267,39 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   public void markReady() throws IOException {
     if (!hasRunDirectory()) {
       requireFilesOnVolume();
-      syncVolume(); // Initialization commands do not sync what they write.
+    }
+    if (!hasRunDirectory() || isRebuildingData()) {
+      syncVolume(); // Initialization commands and start scripts do not sync what they write.
     }
     resolveIdentityDirectory().assignToRun();
+    wipe.markReady();
+  }
+
+  @Override
+  public String eraseData() throws IOException {
+    if (!hasRunDirectory()) {
+      throw new IOException("its data was kept, because it has never been ready");
+    }
+    if (volume != null) {
+      volume.restoreVolume();
+    }
+    if (wipe.eraseFiles() == 0) {
+      throw new IOException("its directory has no data");
+    }
+    return "and its directory was emptied";
+  }
+
+  private List<Path> listKeptFiles(NodeLogFiles logFiles) throws IOException {
+    List<Path> files = new ArrayList<>(List.of(resolveIdentityDirectory().resolveIdentityFile()));
+    for (Path logFile : logFiles.askLogFiles(name)) {
+      files.addAll(LogPaths.listAllFiles(logFile));
+    }
+    return files;
+  }
+
+  @Override
+  public boolean isRebuildingData() {
+    return wipe.isAwaitingReadiness();
   }
 
   @Override

@@ -178,7 +178,8 @@ public final class LinuxProcesses {
       return new HarnessProcess(context, lineConsumer);
     }
     LinuxNode process =
-        new LinuxNode(context, node.port(), logFollower, volumes.findVolume(name).orElse(null));
+        new LinuxNode(
+            context, node.port(), logFollower, logFiles, volumes.findVolume(name).orElse(null));
     network.registerNode(node, process);
     return process;
   }

@@ -11,7 +11,7 @@ import java.nio.file.Path;
  * initialize a directory that is not empty.
  */
 record NodeDirectory(Path path, String runId) {
-  private Path resolveIdentityFile() {
+  Path resolveIdentityFile() {
     return path.resolve(".isoproof-" + runId);
   }
 

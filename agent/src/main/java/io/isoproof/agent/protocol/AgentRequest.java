@@ -251,6 +251,12 @@ public sealed interface AgentRequest<R> extends Request<R> {
   /** Returns whether the plugin finds the run's node {@code name} ready. */
   record CheckReadiness(String name) implements DelegatedCall {}
 
+  /**
+   * Returns whether the own copy of node {@code name} shows an append that follows the first such
+   * request for the fault.
+   */
+  record CheckRejoin(String name, long faultId) implements DelegatedCall {}
+
   /** Has the plugin set up one cluster. Returns true, or fails. */
   record SetUpCluster(int clusterIndex, boolean requiresOnePrimary) implements DelegatedCall {}
 

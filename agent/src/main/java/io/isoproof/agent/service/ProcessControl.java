@@ -111,6 +111,19 @@ public interface ProcessControl {
   /** Makes all that has been written to the node's volume durable, if it has one. */
   default void syncVolume() throws IOException {}
 
+  /**
+   * Empties the directory of a node that is down, and returns the evidence. The next launch
+   * completes an erasure that was interrupted.
+   */
+  default String eraseData() throws IOException {
+    throw new IOException("it is no node");
+  }
+
+  /** Returns whether the node has not been ready since {@link #eraseData}. */
+  default boolean isRebuildingData() {
+    return false;
+  }
+
   /** Returns whether the node's own files have left little space on its volume. */
   default boolean hasFullVolume() {
     return false;

@@ -6,6 +6,7 @@ import io.isoproof.api.FaultContext;
 import io.isoproof.api.Node;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /** One step of a fault on one supervised process. Thread-safe. */
@@ -101,6 +102,22 @@ public final class ProcessFaultContext implements FaultContext {
   @Override
   public String stopNode() throws IOException {
     return guard.guardTransition(() -> process.applyCleanStop(faultId, onInjected));
+  }
+
+  @Override
+  public String wipeNode() throws IOException {
+    if (!fault.removedNodes().contains(getName())) {
+      throw new IOException(fault.kind() + " wipes a node, so its effect must be REMOVES_NODE");
+    }
+    List<String> voters = runHost.listRemainingVoters(getName(), fault.removedNodes());
+    String evidence = stopNode();
+    try {
+      runHost.awaitReplication(faultId, getName(), voters);
+    } catch (IOException e) {
+      throw new IOException("its data was kept, because " + e.getMessage(), e);
+    }
+    return "%s, a later append is on %s, %s"
+        .formatted(evidence, String.join(" and ", voters), process.eraseData(faultId));
   }
 
   @Override

@@ -14,11 +14,11 @@ final class ProcessFaultWatch {
    * paused to down.
    */
   static Optional<String> findRelease(long faultId, FaultEffect effect, SupervisedProcess process) {
-    if (!effect.haltsTargets()) {
+    ProcessRecord record = process.getRecord();
+    if (!(record.faultIds().contains(faultId) ? effect.disablesTargets() : effect.haltsTargets())) {
       return Optional.empty();
     }
 
-    ProcessRecord record = process.getRecord();
     String name = record.request().name();
     if (!record.faultIds().contains(faultId)) {
       return record.expectsProcess()

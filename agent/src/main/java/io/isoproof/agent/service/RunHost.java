@@ -46,6 +46,20 @@ public interface RunHost {
     return Optional.empty();
   }
 
+  /**
+   * Returns the voters of the cluster of {@code node} without {@code removedNodes}, and fails
+   * unless they are a majority.
+   */
+  default List<String> listRemainingVoters(String node, List<String> removedNodes)
+      throws IOException {
+    throw new IOException("this host has no database");
+  }
+
+  /** Commits an append for the stopped {@code node}, and waits until all {@code voters} have it. */
+  default void awaitReplication(long faultId, String node, List<String> voters) throws IOException {
+    throw new IOException("this host has no database");
+  }
+
   /** Returns the last record that {@link ProcessControl#writeRecord} stored for each process. */
   List<ProcessRecord> readProcessRecords() throws IOException;
 

@@ -484,6 +484,17 @@ final class SupervisedProcess {
     return "suspended " + formatProcessCount(control.suspendProcess());
   }
 
+  /** Fails unless {@code faultId} has kept the node down since its stop. */
+  synchronized String eraseData(long faultId) throws IOException {
+    if (getRecord().state() != State.DOWN
+        || !getRecord().faultIds().contains(faultId)
+        || control.isAlive()
+        || control.findRestartedServer().isPresent()) {
+      throw new IOException("its data was kept, because it did not stay down");
+    }
+    return control.eraseData();
+  }
+
   /** Makes each exit until the heal of {@code faultId} an effect of that fault. */
   synchronized String allowExits(long faultId) throws IOException {
     ProcessRecord updated = requireFaultTarget().withExitsAllowed(faultId);

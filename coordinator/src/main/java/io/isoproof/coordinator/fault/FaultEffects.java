@@ -45,6 +45,12 @@ public interface FaultEffects {
   Optional<String> pollRecovery(String node, long sinceMillis);
 
   /**
+   * Returns why the own copy of {@code node} has not shown an append from after {@code
+   * sinceMillis}, or empty if it has. Each call may start a check.
+   */
+  Optional<String> pollRejoin(String node, int faultId, long sinceMillis);
+
+  /**
    * Returns when, on {@link #getClockMillis}, {@code node} last began to recover from an
    * interruption such as a reboot. Empty if it has had none.
    */

@@ -198,6 +198,15 @@ public final class FaultLog {
     return collectHeldNodes(_ -> true);
   }
 
+  /** Returns the targets of the open faults that remove nodes. They may not have rejoined. */
+  public Set<String> listRemovedNodes() {
+    return openFaults.stream()
+        .map(fault -> fault.getRecord().specification())
+        .filter(FaultSpecification::removesNodes)
+        .flatMap(fault -> fault.targets().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
   private Set<String> collectHeldNodes(Predicate<OpenFault> filter) {
     return openFaults.stream()
         .filter(filter)

@@ -37,7 +37,8 @@ public record FaultTranslator(
         names ->
             fault.impairsLinks()
                 ? new Fault.RecorderPartition(kind, parameters, names)
-                : new Fault.ProcessFault(kind, parameters, names));
+                : new Fault.ProcessFault(
+                    kind, parameters, names, fault.removesNodes() ? fault.targets() : List.of()));
   }
 
   private static <T> SortedMap<String, Fault> createParts(

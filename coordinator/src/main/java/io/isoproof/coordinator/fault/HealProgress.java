@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 final class HealProgress {
   private final FaultEffects effects;
   private final FaultLog.Timeouts timeouts;
+  private final int faultId;
   private final FaultSpecification fault;
   private final Map<String, String> agentByNode;
 
@@ -65,6 +66,7 @@ final class HealProgress {
   HealProgress(FaultEffects effects, FaultLog.Timeouts timeouts, FaultRecord record) {
     this.effects = effects;
     this.timeouts = timeouts;
+    faultId = record.id();
     fault = record.specification();
     agentByNode = effects.locateNodes(fault);
     faultAgents = Set.copyOf(record.agents());
@@ -105,7 +107,8 @@ final class HealProgress {
     boolean startsNodes =
         !agentByNode.isEmpty()
             && switch (fault.effect()) {
-              case STOPS_NODE, IMPAIRS_NODE -> true; // An impaired node may have exited.
+              case STOPS_NODE, IMPAIRS_NODE, REMOVES_NODE ->
+                  true; // An impaired node may have exited.
               case SUSPENDS_NODE, IMPAIRS_LINKS -> false;
             };
     unhealedAgents.forEach(
@@ -153,11 +156,11 @@ final class HealProgress {
     for (String node :
         listTargetNodes(
             agent -> faultAgents.contains(agent) && !unhealedAgents.containsKey(agent))) {
-      if (!heldNodes.contains(node)
+      // The fault that holds a removed node awaits only its readiness, and not its rejoin.
+      if ((fault.removesNodes() || !heldNodes.contains(node))
           && (overdueNodes.contains(node)
               || !effects.isNodeExempt(node, fault.computeClusterIndex()))) {
-        effects
-            .pollRecovery(node, undoMillis)
+        pollRecovery(node)
             .ifPresentOrElse(
                 problem -> problemByUnreadyNode.put(node, problem),
                 () -> overdueNodes.remove(node));
@@ -166,6 +169,13 @@ final class HealProgress {
     problemByUnreadyNode.keySet().stream()
         .filter(this::hasMissedRecovery)
         .forEach(overdueNodes::add);
+  }
+
+  private Optional<String> pollRecovery(String node) {
+    Optional<String> problem = effects.pollRecovery(node, undoMillis);
+    return problem.isEmpty() && fault.removesNodes()
+        ? effects.pollRejoin(node, faultId, undoMillis)
+        : problem;
   }
 
   /**

@@ -302,7 +302,7 @@ final class OpenFault {
   /** Returns the nodes that this fault may be keeping from running, or is about to stop. */
   List<String> listHeldNodes() {
     FaultSpecification fault = record.specification();
-    if (fault.role() != TargetRole.DATABASE || !fault.effect().haltsTargets()) {
+    if (fault.role() != TargetRole.DATABASE || !fault.effect().disablesTargets()) {
       return List.of();
     }
     return !applyRequested && effects.getClockMillis() < healStartMillis

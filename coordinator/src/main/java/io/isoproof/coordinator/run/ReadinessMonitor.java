@@ -31,7 +31,11 @@ public final class ReadinessMonitor {
 
   private static final long AGENT_CHECK_TIMEOUT_MILLIS = 4_000;
 
+  private static final long REJOIN_CHECK_INTERVAL_MILLIS = 500;
+  private static final long REJOIN_CHECK_TIMEOUT_MILLIS = 10_000;
+
   private final RunContext context;
+  private final Map<AgentRequest.CheckRejoin, ReadinessProbe> rejoinProbes = new HashMap<>();
   private final Map<String, NodeChecks> checksByNode = new HashMap<>();
 
   ReadinessMonitor(RunContext context) {
@@ -75,6 +79,42 @@ public final class ReadinessMonitor {
     return !checks.ownProbe.hasSucceeded(sinceMillis) && checks.agentProbe.hasSucceeded(sinceMillis)
         ? Optional.ofNullable(checks.reachingAgent)
         : Optional.empty();
+  }
+
+  /**
+   * Returns why the node's agent has not found, since {@code sinceMillis}, that the node has
+   * rejoined after the fault. Starts such a check if one is due.
+   */
+  public Optional<String> pollRejoin(String nodeName, int faultId, long sinceMillis) {
+    ReadinessProbe probe =
+        rejoinProbes.computeIfAbsent(
+            new AgentRequest.CheckRejoin(nodeName, faultId),
+            request ->
+                new ReadinessProbe(
+                    context.loop(),
+                    REJOIN_CHECK_INTERVAL_MILLIS,
+                    REJOIN_CHECK_TIMEOUT_MILLIS,
+                    () -> startRejoinCheck(request)));
+    if (probe.pollReadiness(sinceMillis)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        nodeName
+            + " has not rejoined: its copy lacks an append from after the heal"
+            + probe
+                .findLastError()
+                .map(EventLoop::describeError)
+                .map(error -> " (last error: " + context.database().redactSecrets(error) + ")")
+                .orElse(""));
+  }
+
+  private CompletableFuture<Boolean> startRejoinCheck(AgentRequest.CheckRejoin request) {
+    return context
+        .fleet()
+        .findReadyAgent(
+            context.getPlacement().nodes().get(getChecks(request.name()).node.index()).agent())
+        .map(agent -> agent.sendRequest(request))
+        .orElseGet(() -> CompletableFuture.completedFuture(false));
   }
 
   /** Returns the last error of the coordinator's own checks. */

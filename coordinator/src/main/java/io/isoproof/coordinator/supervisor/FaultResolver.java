@@ -143,6 +143,22 @@ record FaultResolver(
         && !createMinoritySelector(fault).admitsTargets(fault.targets(), listDownProcesses(fault));
   }
 
+  /** Returns whether the targets, with the nodes that are lost or removed, would be no minority. */
+  boolean wouldRemoveMajority(FaultSpecification fault) {
+    if (!fault.removesNodes()) {
+      return false;
+    }
+    Set<String> removedNodes = new TreeSet<>(faultLog.listRemovedNodes());
+    removedNodes.addAll(fault.targets());
+    listCandidates(TargetRole.DATABASE, fault).stream()
+        .filter(nodes::isNodeLost)
+        .forEach(removedNodes::add);
+    return context.database().getVoterGroups(fault.computeClusterIndex()).stream()
+        .filter(voters -> voters.stream().anyMatch(fault.targets()::contains))
+        .anyMatch(
+            voters -> 2 * voters.stream().filter(removedNodes::contains).count() >= voters.size());
+  }
+
   /** Returns the nodes of the cluster of {@code fault} that are up. */
   List<String> listUpNodes(FaultSpecification fault) {
     return listCandidates(TargetRole.DATABASE, fault).stream()
@@ -279,6 +295,7 @@ record FaultResolver(
           .forEach(names::add);
       // A report on a fault's effect can follow its confirmation.
       names.addAll(faultLog.listHeldNodes());
+      names.addAll(faultLog.listRemovedNodes());
     } else {
       listLocations(fault).stream()
           .filter(location -> !context.fleet().isProcessRunning(location.agent(), location.name()))

@@ -7,7 +7,6 @@ import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.FaultStatus.Interruption;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.api.FaultEffect;
 import io.isoproof.coordinator.fault.FaultEffects;
 import io.isoproof.coordinator.fault.FaultLog;
 import io.isoproof.coordinator.fleet.EventLoop;
@@ -179,6 +178,11 @@ final class FleetFaultEffects implements FaultEffects {
   }
 
   @Override
+  public Optional<String> pollRejoin(String node, int faultId, long sinceMillis) {
+    return context.readiness().pollRejoin(node, faultId, sinceMillis);
+  }
+
+  @Override
   public OptionalLong findRestartMillis(String node) {
     return nodes.findInterruptionMillis(node);
   }
@@ -212,7 +216,7 @@ final class FleetFaultEffects implements FaultEffects {
 
   @Override
   public Duration getStopTimeout(FaultSpecification fault) {
-    return fault.role() == TargetRole.DATABASE && fault.effect() == FaultEffect.STOPS_NODE
+    return fault.role() == TargetRole.DATABASE && fault.effect().mayStopTargets()
         ? fault.targets().stream()
             .map(context.database()::getStopTimeout)
             .max(Comparator.naturalOrder())

@@ -56,8 +56,8 @@ final class SkippedKinds {
    */
   private static boolean keepsMajorityRunning(
       FaultSpecification skipped, FaultSpecification scheduled) {
-    return !skipped.effect().haltsTargets()
-        || (scheduled.effect().haltsTargets()
+    return !skipped.effect().disablesTargets()
+        || (scheduled.effect().disablesTargets()
             && (scheduled.selector() != TargetSelector.MINORITY
                 || skipped.selector() == TargetSelector.MINORITY));
   }

@@ -12,6 +12,7 @@ import io.isoproof.workload.generator.KeyLayout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** The nodes of one cluster, and what all steps of its sweep share. Owned by the event loop. */
 final class SweptCluster {
@@ -93,8 +94,13 @@ final class SweptCluster {
     return !exemptions.listReturnedNodes().isEmpty();
   }
 
+  /** A removed node counts as lost, because it needs a majority of the others to rejoin. */
   boolean hasLostMajority() {
-    return context.machines().hasLostMajority(index, supervisors.nodes()::isNodeLost);
+    Set<String> removedNodes = supervisors.faults().getFaultLog().listRemovedNodes();
+    return context
+        .machines()
+        .hasLostMajority(
+            index, node -> supervisors.nodes().isNodeLost(node) || removedNodes.contains(node));
   }
 
   boolean hasAnsweringPeer(SweptNode node) {

@@ -30,6 +30,11 @@ interface NodelessFaultEffects extends FaultEffects {
   }
 
   @Override
+  default Optional<String> pollRejoin(String node, int faultId, long sinceMillis) {
+    return Optional.empty();
+  }
+
+  @Override
   default Optional<String> pollRecovery(String node, long sinceMillis) {
     return Optional.empty();
   }

@@ -51,6 +51,7 @@ final class SimulatedDatabase {
   final int nodeCount;
   final int defectiveNodeIndex;
   final SweepReads reads;
+  final SimulatedMembership membership;
 
   /** Whether the plugin can read one node's own copy. */
   boolean pinsReads = true;
@@ -161,6 +162,7 @@ final class SimulatedDatabase {
     nodeCount = run.configuration.database().nodeCount();
     defectiveNodeIndex = nodeCount - 1;
     reads = new SweepReads(nodeCount);
+    membership = new SimulatedMembership(run, this);
     nodes = new SimulatedNode[nodeCount];
     replicas = Stream.generate(SimulatedReplica::new).limit(nodeCount).toList();
     defectDelayMillis = simulator.drawInteger(600, 2_000);
@@ -361,7 +363,24 @@ final class SimulatedDatabase {
 
   void deleteData(String nodeName) {
     dataDeleted = true;
-    replicas.get(SimulatedNode.parseIndex(nodeName)).truncateLog(0);
+    emptyReplica(SimulatedNode.parseIndex(nodeName));
+  }
+
+  void emptyReplica(int nodeIndex) {
+    replicas.get(nodeIndex).truncateLog(0);
+  }
+
+  /** Returns whether a pinned read shows an append that committed at {@code commitMillis}. */
+  boolean hasApplied(SimulatedProcess client, int nodeIndex, long commitMillis) {
+    int primaryIndex = findPrimary(client);
+    if (primaryIndex < 0
+        || !servesReads(client, nodeIndex)
+        || !nodes[primaryIndex].isLinked(nodes[nodeIndex])) {
+      return false;
+    }
+    copyLog(nodes[nodeIndex]);
+    return nodeIndex != defectiveNodeIndex
+        || (!isStalled() && commitMillis <= simulator.getNowMillis() - lagMillis);
   }
 
   /** Gives every node the lists of another run, which has used the same keys. */

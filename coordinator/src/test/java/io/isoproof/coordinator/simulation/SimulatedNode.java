@@ -140,6 +140,7 @@ final class SimulatedNode extends SimulatedProcess {
   boolean isServing() {
     return isRunning()
         && !broken
+        && !database.membership.isRemoved(index)
         && !failsInRecovery()
         && simulator.getNowMillis() >= recoveredMillis;
   }

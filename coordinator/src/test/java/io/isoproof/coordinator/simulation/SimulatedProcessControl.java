@@ -227,6 +227,16 @@ final class SimulatedProcessControl implements ProcessControl {
         : new MainProcessStatus(null, false, machine.hidesExitCodes ? NO_EXIT_CODE : null);
   }
 
+  SimulatedNode getNode() {
+    return (SimulatedNode) process;
+  }
+
+  @Override
+  public String eraseData() {
+    getNode().database.membership.eraseData(getNode());
+    return "and its directory was emptied";
+  }
+
   @Override
   public void markReady() {}
 

@@ -191,6 +191,8 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
           run.getDatabase(name)
               .checkReadiness(
                   machine.getAgent(), assignment.toClusterNode(assignment.getNode(name)).index());
+      case AgentRequest.CheckRejoin(String name, long faultId) ->
+          run.getDatabase(name).membership.checkRejoin(machine.getAgent(), name, faultId);
       case AgentRequest.SetUpCluster(int clusterIndex, boolean _) -> {
         if (!run.databases.get(clusterIndex).setUpTables(machine.getAgent())) {
           throw new IOException("no node commits");
@@ -198,6 +200,16 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
         yield true;
       }
     };
+  }
+
+  @Override
+  public List<String> listRemainingVoters(String node, List<String> removedNodes) {
+    return run.getDatabase(node).membership.listRemainingVoters(removedNodes);
+  }
+
+  @Override
+  public void awaitReplication(long faultId, String node, List<String> voters) throws IOException {
+    run.getDatabase(node).membership.awaitReplication(machine.getAgent(), node, voters);
   }
 
   @Override

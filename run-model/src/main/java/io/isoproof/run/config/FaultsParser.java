@@ -172,7 +172,29 @@ final class FaultsParser {
     if (role == TargetRole.DATABASE) {
       specification.findShape().ifPresent(shape -> validateShape(fault, specification, shape));
     }
+    if (specification.removesNodes()) {
+      validateMinority(fault, specification);
+    }
     return specification;
+  }
+
+  private void validateMinority(YamlMapping fault, FaultSpecification specification) {
+    int nodeCount = listNames(TargetRole.DATABASE).size();
+    int minorityCount = (nodeCount - 1) / 2;
+    if (minorityCount == 0) {
+      throw fault.createError(
+          "kind",
+          "%s needs at least 3 nodes, but the cluster has %d. Raise database.nodes."
+              .formatted(specification.kind(), nodeCount));
+    }
+    if (specification.targets().size() > minorityCount
+        || EnumSet.of(TargetSelector.MAJORITY, TargetSelector.ALL, TargetSelector.SECONDARIES)
+            .contains(specification.selector())) {
+      throw fault.createError(
+          "target",
+          "%s may hit only a minority. Write one, minority, primaries, or at most %d of the nodes."
+              .formatted(specification.kind(), minorityCount));
+    }
   }
 
   private static TargetSelector selectDefaultTarget(FaultType type, FaultSpecification fault) {

@@ -22,9 +22,15 @@ public record ExemptNodes(
     return isLost(node, isOnLostMachine, timeline);
   }
 
-  /** Returns whether a fault is stuck on {@code node} itself. */
+  /**
+   * Returns whether a fault is stuck on {@code node} itself. A node that merely has not rejoined is
+   * not exempt from any check.
+   */
   public boolean isStuck(String node) {
-    return stuckFaults.stream().anyMatch(fault -> fault.listStuckNodes().contains(node));
+    return stuckFaults.stream()
+        .anyMatch(
+            fault ->
+                fault.listStuckNodes().contains(node) && !fault.listUnjoinedNodes().contains(node));
   }
 
   public boolean isExempt(String node) {

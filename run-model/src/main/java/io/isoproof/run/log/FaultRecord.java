@@ -229,6 +229,14 @@ public record FaultRecord(
     return stuckParts.stream().flatMap(part -> part.nodes().stream()).distinct().toList();
   }
 
+  /** Returns the removed nodes whose heal is complete, except that they have not rejoined. */
+  public List<String> listUnjoinedNodes() {
+    return stuckParts.stream()
+        .filter(part -> part.undone() && specification.removesNodes())
+        .flatMap(part -> part.nodes().stream())
+        .toList();
+  }
+
   @JsonIgnore
   public boolean isStuckOnlyOnLostMachines() {
     return !stuckParts.isEmpty() && stuckParts.stream().allMatch(StuckPart::lost);

@@ -87,8 +87,19 @@ public record RunEvidence(
     return log.hasReleasedRules() || log.getStuckFaults().stream().anyMatch(RunEvidence::failsRun);
   }
 
+  /** A node that never rejoins is a failure of the database, and not of the heal. */
+  private static boolean isReportedByConvergence(FaultRecord fault, RunLog log) {
+    return log.findRunStart().orElseThrow().configuration().health().convergence()
+        && fault.specification().removesNodes()
+        && fault.stuckParts().stream().allMatch(part -> part.undone() || part.lost())
+        && ConvergenceCheck.evaluateCheck(log, fault.listUnjoinedNodes()::contains).hasFailed();
+  }
+
   static Optional<Finding> findStuckFaults(List<FaultRecord> stuckFaults, RunLog log) {
-    List<FaultRecord> faults = stuckFaults.stream().filter(RunEvidence::failsRun).toList();
+    List<FaultRecord> faults =
+        stuckFaults.stream()
+            .filter(fault -> failsRun(fault) && !isReportedByConvergence(fault, log))
+            .toList();
     if (faults.isEmpty()) {
       return Optional.empty();
     }

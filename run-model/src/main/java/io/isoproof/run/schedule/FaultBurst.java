@@ -40,7 +40,7 @@ final class FaultBurst {
     int haltedCount =
         faults.stream()
             .map(ScheduledFault::specification)
-            .filter(other -> other.role() == fault.role() && other.effect().haltsTargets())
+            .filter(other -> other.role() == fault.role() && other.effect().disablesTargets())
             .mapToInt(
                 other ->
                     other.selector() == TargetSelector.SECONDARIES
@@ -51,7 +51,7 @@ final class FaultBurst {
       return Optional.of(fault);
     }
     boolean canHaltMore =
-        fault.effect().haltsTargets()
+        fault.effect().disablesTargets()
             && haltedCount < (processCount - 1) / 2
             && fault.targets().isEmpty()
             && REPLACEABLE_SELECTORS.contains(fault.selector());

@@ -129,6 +129,10 @@ public record FaultSpecification(
     return effect == FaultEffect.IMPAIRS_LINKS;
   }
 
+  public boolean removesNodes() {
+    return effect == FaultEffect.REMOVES_NODE;
+  }
+
   /** Returns whether this fault impairs the links of database nodes. */
   public boolean affectsNodeLinks() {
     return role == TargetRole.DATABASE && impairsLinks();

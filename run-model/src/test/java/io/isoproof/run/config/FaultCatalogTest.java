@@ -7,6 +7,7 @@ import io.isoproof.api.FaultContext;
 import io.isoproof.api.FaultEffect;
 import io.isoproof.api.FaultParameter;
 import io.isoproof.api.NodeFaultType;
+import io.isoproof.api.support.WipeFault;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetSelector;
 import io.isoproof.transport.Json;
@@ -61,6 +62,11 @@ class FaultCatalogTest {
     }
   }
 
+  private void createJar(Class<? extends NodeFaultType> type) throws IOException {
+    Path services = Files.createDirectories(directory.resolve("jar/META-INF/services"));
+    Files.writeString(services.resolve(NodeFaultType.class.getName()), type.getName());
+  }
+
   private TestFile parseText(String text) throws IOException {
     return new TestFileParser()
         .parseTestFile(Files.writeString(directory.resolve("test.yaml"), text));
@@ -68,8 +74,7 @@ class FaultCatalogTest {
 
   @Test
   void kindOfAJarHasItsParametersAndItsTargetInTheScheduleAndInItsReplay() throws IOException {
-    Path services = Files.createDirectories(directory.resolve("jar/META-INF/services"));
-    Files.writeString(services.resolve(NodeFaultType.class.getName()), EvictFault.class.getName());
+    createJar(EvictFault.class);
     TestConfiguration configuration =
         parseText("database: {plugin-jars: jar}\nfaults: {random: {kind: evict, order: Newest}}")
             .configuration();
@@ -87,6 +92,30 @@ class FaultCatalogTest {
     assertThat(
             replay.parseTestFile(directory.resolve("test.yaml")).configuration().generateSchedule())
         .isEqualTo(configuration.generateSchedule());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          nodes: 2 | one          | wipe needs at least 3 nodes
+          nodes: 3 | majority     | wipe may hit only a minority
+          nodes: 3 | all          | wipe may hit only a minority
+          nodes: 3 | secondaries  | wipe may hit only a minority
+          nodes: 4 | [n1, n2]     | at most 1 of the nodes
+          """)
+  void faultThatRemovesNodesIsRefusedUnlessItHitsAMinority(
+      String database, String target, String message) throws IOException {
+    createJar(WipeFault.class);
+
+    assertThatThrownBy(
+            () ->
+                parseText(
+                    "database: {plugin-jars: jar, %s}\nfaults: {random: {kind: wipe, target: %s}}"
+                        .formatted(database, target)))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining(message);
   }
 
   @Test

@@ -3,10 +3,12 @@ package io.isoproof.databases.mariadb;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.NodeFaultType;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.ReadPattern;
 import io.isoproof.api.StatementFormatter;
+import io.isoproof.api.support.WipeFault;
 import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.Installation;
 import io.isoproof.databases.jdbc.SqlDatabase;
@@ -122,6 +124,12 @@ public final class MariaDbPlugin implements DatabasePlugin {
   @Override
   public Set<String> getUniformOptionNames() {
     return CommonOptions.UNIFORM_OPTION_NAMES;
+  }
+
+  /** A Galera node without data gets a snapshot from another. */
+  @Override
+  public List<NodeFaultType> getFaultTypes(Map<String, String> options) {
+    return List.of(new WipeFault());
   }
 
   @Override

@@ -11,7 +11,6 @@ import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.NodeProbe;
 import io.isoproof.databases.mongodb.Connections.Account;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.bson.Document;
 
@@ -170,18 +169,18 @@ final class ClusterFormation {
         .size();
   }
 
+  /** Returns the entry of {@code node} in the configuration of its replica set. */
+  static Document createMember(Topology.ReplicaSet replicaSet, Node node) {
+    int voteCount = replicaSet.getVoters().contains(node) ? 1 : 0;
+    return new Document("_id", replicaSet.members().indexOf(node))
+        .append("host", node.formatAddress())
+        .append("tags", new Document(NODE_TAG, node.name()).append(SET_TAG, replicaSet.name()))
+        .append("votes", voteCount)
+        .append("priority", voteCount);
+  }
+
   private Document createConfiguration(Topology.ReplicaSet replicaSet, List<Node> nodes) {
-    List<Document> members = new ArrayList<>();
-    for (Node node : nodes) {
-      int voteCount = replicaSet.getVoters().contains(node) ? 1 : 0;
-      members.add(
-          new Document("_id", replicaSet.members().indexOf(node))
-              .append("host", node.formatAddress())
-              .append(
-                  "tags", new Document(NODE_TAG, node.name()).append(SET_TAG, replicaSet.name()))
-              .append("votes", voteCount)
-              .append("priority", voteCount));
-    }
+    List<Document> members = nodes.stream().map(node -> createMember(replicaSet, node)).toList();
     Document settings =
         new Document("electionTimeoutMillis", electionTimeoutMillis)
             .append(

@@ -9,6 +9,7 @@ import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.ReadPattern;
 import io.isoproof.api.StatementFormatter;
+import io.isoproof.api.support.WipeFault;
 import io.isoproof.databases.common.CommonOptions;
 import java.time.Duration;
 import java.util.List;
@@ -90,7 +91,11 @@ public final class MongoDbPlugin implements DatabasePlugin {
 
   @Override
   public List<NodeFaultType> getFaultTypes(Map<String, String> options) {
-    return List.of(new StepDownFault(), new MoveChunkFault());
+    return List.of(
+        new StepDownFault(),
+        new MoveChunkFault(),
+        new RemoveMemberFault(),
+        new WipeFault(RemoveMemberFault::findShardingProblem));
   }
 
   @Override

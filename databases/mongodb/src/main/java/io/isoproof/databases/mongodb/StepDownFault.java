@@ -46,13 +46,17 @@ final class StepDownFault implements NodeFaultType {
       if (connections.describeNode(node).get("electionId") == null) {
         throw new IOException("it is not a primary");
       }
-      connections.runAdminCommand(
-          node,
-          new Document("replSetStepDown", INELIGIBLE_SECONDS)
-              .append("secondaryCatchUpPeriodSecs", isForced ? 0 : CATCH_UP_SECONDS)
-              .append("force", isForced),
-          TIMEOUT);
+      stepDownPrimary(connections, node, isForced);
       return "replSetStepDown has made the primary a secondary";
     }
+  }
+
+  static void stepDownPrimary(Connections connections, Node primary, boolean isForced) {
+    connections.runAdminCommand(
+        primary,
+        new Document("replSetStepDown", INELIGIBLE_SECONDS)
+            .append("secondaryCatchUpPeriodSecs", isForced ? 0 : CATCH_UP_SECONDS)
+            .append("force", isForced),
+        TIMEOUT);
   }
 }

@@ -8,10 +8,13 @@ import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.ReadPattern;
 import io.isoproof.api.StatementFormatter;
+import io.isoproof.api.support.WipeFault;
 import io.isoproof.databases.reference.client.ReferenceDatabase;
+import io.isoproof.databases.reference.client.RemoveMemberFault;
 import io.isoproof.databases.reference.client.StepDownFault;
 import io.isoproof.databases.reference.protocol.Port;
 import io.isoproof.databases.reference.protocol.StepFormatter;
+import io.isoproof.databases.reference.server.NodeMain;
 import io.isoproof.databases.reference.server.ReferenceLauncher;
 import io.isoproof.databases.reference.server.StoreOptions;
 import java.util.List;
@@ -53,7 +56,12 @@ public final class ReferencePlugin implements DatabasePlugin {
 
   @Override
   public List<NodeFaultType> getFaultTypes(Map<String, String> options) {
-    return List.of(new StepDownFault());
+    return List.of(new StepDownFault(), new RemoveMemberFault(), new WipeFault());
+  }
+
+  @Override
+  public boolean isNormalExit(Map<String, String> options, int exitCode, String description) {
+    return exitCode == NodeMain.REMOVED_EXIT_CODE;
   }
 
   @Override
