@@ -35,7 +35,7 @@ public final class RankSet {
   }
 
   /** Returns 1 if the set contains {@code rank} and otherwise 0, without a branch. */
-  int getBit(long rank) {
+  public int getBit(long rank) {
     return (int) (chunks[(int) (rank >>> CHUNK_SHIFT)][getWordIndex(rank)] >>> rank) & 1;
   }
 

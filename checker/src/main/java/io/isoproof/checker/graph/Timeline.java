@@ -175,6 +175,13 @@ public final class Timeline {
     return getValue(getPage(graph.getPageIndex(rank)).ends(), graph.getRow(rank), Timing.NO_END);
   }
 
+  /** Copies the ends of {@code count} rows of one page from {@code rank} on, as far as it has any. */
+  public void copyEnds(long rank, int count, long[] target) {
+    PackedColumn ends = getPage(graph.getPageIndex(rank)).ends();
+    int row = Math.min(graph.getRow(rank), ends.size());
+    ends.copyRange(row, Math.min(row + count, ends.size()), target, 0);
+  }
+
   /** Returns bits for the rows from {@code rank} to the end of its group, set for outcome ok. */
   public long getOkMask(long rank) {
     int row = graph.getRow(rank);

@@ -62,6 +62,7 @@ final class DepthFirstSearch {
   private final IndeterminateReach reach;
   private final LongPredicate vertexFilter;
   private final NodeMarks marks;
+  private final EdgeScanner edgeScanner;
   private final RealtimePredecessors realtimePredecessors;
   private final RootSelector rootSelector;
   private final Prefetcher prefetcher = new Prefetcher();
@@ -91,6 +92,7 @@ final class DepthFirstSearch {
     this.graph = graph;
     indeterminateRanks = graph.getIndeterminateRanks();
     marks = new NodeMarks(graph);
+    edgeScanner = new EdgeScanner(indeterminateRanks);
     realtimePredecessors = new RealtimePredecessors(graph, timelines, marks, vertexFilter);
     rootSelector = new RootSelector(graph, timelines);
   }
@@ -280,10 +282,9 @@ final class DepthFirstSearch {
   }
 
   private void pushEdges(Adjacency adjacency, long vertex, int state) {
-    int row = graph.getRow(vertex);
-    int end = adjacency.getFirstEdge(row + 1);
-    for (int index = adjacency.getFirstEdge(row); index < end; index++) {
-      long edge = adjacency.edges().get(index);
+    edgeScanner.startRow(adjacency, graph.getRow(vertex), vertex, root);
+    while (edgeScanner.hasNextEdge()) {
+      long edge = edgeScanner.takeEdge();
       long source = Adjacency.getSource(edge, vertex);
       if (isInSubgraph(source)) {
         int nextState = automaton.getNextState(state, Adjacency.getKind(edge));

@@ -14,6 +14,8 @@ import java.util.Set;
  * constructing worker has returned.
  */
 final class PageResult {
+  private static final int PROBE_BUDGET_DIVISOR = 32;
+
   private final Set<AnomalyType> cyclicTypes = EnumSet.noneOf(AnomalyType.class);
   private final Set<AnomalyType> undecidedTypes = EnumSet.noneOf(AnomalyType.class);
   private final SearchFootprint footprint;
@@ -30,9 +32,12 @@ final class PageResult {
       long visitBudget) {
     search.prefetchPage(pageIndex);
     footprint = new SearchFootprint(timeline, pageIndex, pageIndex);
+    if (types.contains(AnomalyType.G2_ITEM) && types.getLast() != AnomalyType.G2_ITEM) {
+      probeWriteSkew(search, versions, types, pageIndex, visitBudget / PROBE_BUDGET_DIVISOR);
+    }
     List<AnomalyType> acyclicTypes = new ArrayList<>();
     for (AnomalyType type : types.reversed()) {
-      if (acyclicTypes.stream().anyMatch(acyclic -> CycleTypes.includes(acyclic, type))) {
+      if (cyclicTypes.contains(type) || acyclicTypes.stream().anyMatch(acyclic -> CycleTypes.includes(acyclic, type))) {
         continue;
       }
       hasSearchedWriteCycles |= type.isWriteCycle();
@@ -43,6 +48,20 @@ final class PageResult {
       }
       footprint.addSearch(search, versions);
     }
+  }
+
+  /** Under snapshot isolation, most pages have a write skew, which settles all wider types. */
+  private void probeWriteSkew(
+      DepthFirstSearch search,
+      PageVersions versions,
+      List<AnomalyType> types,
+      int pageIndex,
+      long visitBudget) {
+    if (search.searchPages(AnomalyType.G2_ITEM, IntList.of(pageIndex), visitBudget, _ -> false)
+        == DepthFirstSearch.Status.CYCLIC) {
+      types.stream().filter(type -> CycleTypes.includes(type, AnomalyType.G2_ITEM)).forEach(cyclicTypes::add);
+    }
+    footprint.addSearch(search, versions);
   }
 
   boolean isAcyclicForAllTypes() {

@@ -1,5 +1,7 @@
 package io.isoproof.checker.search;
 
+import java.util.ArrayList;
+import java.util.List;
 import static io.isoproof.checker.graph.TimePage.GROUP_SIZE;
 
 import io.isoproof.checker.graph.DependencyGraph;
@@ -15,6 +17,8 @@ import java.util.function.LongPredicate;
  */
 final class RealtimeCursor {
   static final long NONE = -1;
+
+  private static final int MAX_SPARE_GROUP_COUNT = 512;
 
   private final Timeline timeline;
   private final NodeMarks marks;
@@ -32,18 +36,17 @@ final class RealtimeCursor {
 
   private long nextMinEnd;
 
+  private final List<RowGroup> spareGroups = new ArrayList<>();
+
   private static final class RowGroup {
-    final long baseRank;
+    /** Unpacked, because a group is scanned for many starts. */
+    final long[] ends = new long[GROUP_SIZE];
+
+    long baseRank;
     long remainingRows;
 
     /** A lower bound of the ends of the remaining rows. */
     long minEnd;
-
-    RowGroup(long baseRank, long remainingRows, long minEnd) {
-      this.baseRank = baseRank;
-      this.remainingRows = remainingRows;
-      this.minEnd = minEnd;
-    }
   }
 
   RealtimeCursor(
@@ -55,7 +58,7 @@ final class RealtimeCursor {
   }
 
   void reset() {
-    groups.clear();
+    clearGroups();
     nextRank = Long.MIN_VALUE;
   }
 
@@ -66,7 +69,7 @@ final class RealtimeCursor {
   long findPredecessor(long vertex, long minRank) {
     long start = timeline.getStart(vertex);
     if (nextRank <= minRank - groupSize) {
-      groups.clear();
+      clearGroups();
       moveToRank(minRank & -groupSize);
     }
     long node = NONE;
@@ -74,7 +77,7 @@ final class RealtimeCursor {
       if (!groups.isEmpty() && groups.first().minEnd < start) {
         node = scanFirstGroup(start, minRank);
       } else if (nextMinEnd < start) {
-        groups.enqueue(new RowGroup(nextRank, timeline.getOkMask(nextRank), nextMinEnd));
+        enqueueNextGroup();
         moveToRank(nextRank + groupSize);
       } else {
         break;
@@ -88,25 +91,50 @@ final class RealtimeCursor {
     nextMinEnd = timeline.getMinEndFromGroup(rank);
   }
 
+  private void clearGroups() {
+    while (!groups.isEmpty()) {
+      recycleFirstGroup();
+    }
+  }
+
+  private void recycleFirstGroup() {
+    RowGroup group = groups.dequeue();
+    if (spareGroups.size() < MAX_SPARE_GROUP_COUNT) {
+      spareGroups.add(group);
+    }
+  }
+
+  private void enqueueNextGroup() {
+    RowGroup group = spareGroups.isEmpty() ? new RowGroup() : spareGroups.removeLast();
+    group.baseRank = nextRank;
+    group.remainingRows = timeline.getOkMask(nextRank);
+    group.minEnd = nextMinEnd;
+    timeline.copyEnds(nextRank, groupSize, group.ends);
+    groups.enqueue(group);
+  }
+
   private long scanFirstGroup(long start, long minRank) {
     RowGroup group = groups.first();
+    if (minRank > group.baseRank) {
+      group.remainingRows &= minRank < group.baseRank + groupSize ? -1L << (minRank - group.baseRank) : 0;
+    }
     long minEnd = Timing.NO_END;
     for (long rows = group.remainingRows; rows != 0; rows &= rows - 1) {
-      long rank = group.baseRank + Long.numberOfTrailingZeros(rows);
-      long node = CycleAutomaton.packNode(rank, CycleAutomaton.UNRESTRICTED);
-      if (rank < minRank || marks.getMark(node) == NodeMarks.FINISHED || !vertexFilter.test(rank)) {
-        group.remainingRows &= ~Long.lowestOneBit(rows);
+      int row = Long.numberOfTrailingZeros(rows);
+      long end = group.ends[row];
+      if (end >= start) {
+        minEnd = Math.min(minEnd, end);
         continue;
       }
-      long end = timeline.getEnd(rank);
-      if (end < start) {
+      long node = CycleAutomaton.packNode(group.baseRank + row, CycleAutomaton.UNRESTRICTED);
+      if (marks.getMark(node) != NodeMarks.FINISHED && vertexFilter.test(group.baseRank + row)) {
         return node;
       }
-      minEnd = Math.min(minEnd, end);
+      group.remainingRows &= ~(1L << row);
     }
     group.minEnd = minEnd;
     if (minEnd == Timing.NO_END) {
-      groups.dequeue();
+      recycleFirstGroup();
     } else {
       groups.changed();
     }

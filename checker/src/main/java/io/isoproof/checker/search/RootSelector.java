@@ -14,15 +14,17 @@ import java.util.function.LongPredicate;
 
 /**
  * Lists the vertices of a page that can own a cycle: those with a predecessor that is indeterminate
- * or has a higher rank. Any thread may use an instance.
+ * or has a higher rank. One thread owns an instance.
  */
 final class RootSelector {
   private final DependencyGraph graph;
   private final TimelineUnion timelines;
+  private final EdgeScanner edgeScanner;
 
   RootSelector(DependencyGraph graph, TimelineUnion timelines) {
     this.graph = graph;
     this.timelines = timelines;
+    edgeScanner = new EdgeScanner(graph.getIndeterminateRanks());
   }
 
   /**
@@ -81,15 +83,12 @@ final class RootSelector {
   private boolean mayHaveRealtimePath(
       List<Timeline> pageTimelines, long[] minEnds, int pageIndex, int row) {
     GraphPage page = graph.getPage(pageIndex);
-    Adjacency adjacency = page.getAdjacency();
     long vertex = page.getBaseVertex() + row;
-    int end = adjacency.getFirstEdge(row + 1);
-    for (int index = adjacency.getFirstEdge(row); index < end; index++) {
-      long source = Adjacency.getSource(adjacency.edges().get(index), vertex);
+    edgeScanner.startRow(page.getAdjacency(), row, vertex, vertex + 1);
+    while (edgeScanner.hasNextEdge()) {
+      long source = Adjacency.getSource(edgeScanner.takeEdge(), vertex);
       // A result is kept until a page that it visited changes, so no other page may decide it.
-      if ((source > vertex || graph.getIndeterminateRanks().contains(source))
-          && (graph.getPageIndex(source) != pageIndex
-              || mayPrecede(pageTimelines, minEnds, source))) {
+      if (graph.getPageIndex(source) != pageIndex || mayPrecede(pageTimelines, minEnds, source)) {
         return true;
       }
     }

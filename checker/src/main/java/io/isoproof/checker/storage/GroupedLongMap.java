@@ -12,6 +12,9 @@ public final class GroupedLongMap {
   private static final int INDEX_MASK = (1 << GROUP_SHIFT) - 1;
   private static final int ARRAY_BYTES = Long.BYTES << GROUP_SHIFT;
 
+  /** The limiter reads a clock, which takes longer than an access. */
+  private static final int ACCESSES_PER_LIMIT = 8;
+
   /**
    * For each group, the address of its array. A group of one key has a negative entry instead: the
    * complement of the value followed by the key's index.
@@ -20,6 +23,7 @@ public final class GroupedLongMap {
 
   private final BumpAllocator allocator;
   private final MappedPageLimiter pageLimiter;
+  private int accessCount;
 
   public GroupedLongMap(MemoryPool pool, MappedPageLimiter pageLimiter) {
     this.pageLimiter = pageLimiter;
@@ -33,7 +37,7 @@ public final class GroupedLongMap {
 
   /** Returns the value of {@code key}, or {@link OffHeapLongMap#ABSENT}. */
   public long get(long key) {
-    pageLimiter.limitMappedPages();
+    limitMappedPages();
     long entry = entries.get(getGroup(key));
     if (entry > 0) {
       return NativeMemory.getLong(getAddress(entry, key));
@@ -42,7 +46,7 @@ public final class GroupedLongMap {
   }
 
   public void put(long key, long value) {
-    pageLimiter.limitMappedPages();
+    limitMappedPages();
     long entry = entries.get(getGroup(key));
     if (entry == OffHeapLongMap.ABSENT || holdsOnly(entry, key)) {
       entries.put(getGroup(key), ~(value << GROUP_SHIFT | (key & INDEX_MASK)));
@@ -56,6 +60,12 @@ public final class GroupedLongMap {
       entry = array;
     }
     NativeMemory.putLong(getAddress(entry, key), value);
+  }
+
+  private void limitMappedPages() {
+    if (++accessCount % ACCESSES_PER_LIMIT == 0) {
+      pageLimiter.limitMappedPages();
+    }
   }
 
   private static boolean holdsOnly(long entry, long key) {

@@ -22,16 +22,29 @@ public record PackedColumn(long address, long byteCount, int size) {
 
   /** Copies all values into {@code target}, from {@code offset} on. */
   public void copyValues(long[] target, int offset) {
-    for (int from = 0; from < size; from += GROUP_SIZE) {
-      copyGroup(getHeaderAddress(from), Math.min(GROUP_SIZE, size - from), target, offset + from);
+    copyRange(0, size, target, offset);
+  }
+
+  /** Copies the values {@code [from, to)} into {@code target}, from {@code offset} on. */
+  public void copyRange(int from, int to, long[] target, int offset) {
+    Objects.checkFromToIndex(from, to, size);
+    for (int index = from, count; index < to; index += count) {
+      count = Math.min(to - index, GROUP_SIZE - (index & (GROUP_SIZE - 1)));
+      copyFromGroup(index, count, target, offset + index - from);
     }
   }
 
-  private void copyGroup(long header, int count, long[] target, int offset) {
+  private void copyFromGroup(int firstIndex, int count, long[] target, int offset) {
+    long header = getHeaderAddress(firstIndex);
     long minimum = NativeMemory.getLong(header);
     long layout = NativeMemory.getLong(header + Long.BYTES);
-    for (int index = 0; index < count; index++) {
-      target[offset + index] = minimum + getDifference(layout, index);
+    int width = (int) layout & 0xff;
+    long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
+    long groupAddress = address + (layout >>> 8);
+    int bitOffset = (firstIndex & (GROUP_SIZE - 1)) * width;
+    for (int index = 0; index < count; index++, bitOffset += width) {
+      long bits = NativeMemory.getLong(groupAddress + (bitOffset >>> 3)) >>> (bitOffset & 7);
+      target[offset + index] = minimum + (bits & mask);
     }
   }
 

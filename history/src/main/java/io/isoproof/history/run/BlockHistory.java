@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract sealed class BlockHistory implements HistorySource permits RunHistory, StreamedHistory {
   /** The most blocks of a growing history that the pairing at its end has to read. */
-  private static final int PAIRING_INTERVAL_BLOCKS = 32;
+  private static final int PAIRING_INTERVAL_BLOCKS = 512;
 
   final GapList gaps = new GapList();
   final BlockSequence blocks = new BlockSequence();

@@ -17,16 +17,18 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
  * instance makes the links between blocks for one shard of the processes, on one thread at a time.
  */
 public final class ProcessOrder {
-  public static final int SHARD_COUNT = 8;
+  public static final int MAX_SHARD_COUNT = 8;
 
   private static final int NONE = -1;
 
   private final int shard;
+  private final int shardCount;
 
   /** The rank of each process's last ok transaction, plus 1. Every timeout adds a process. */
   private final GroupedLongMap endRanks;
 
-  public ProcessOrder(int shard, Storage storage) {
+  public ProcessOrder(int shard, int shardCount, Storage storage) {
+    this.shardCount = shardCount;
     this.shard = shard;
     endRanks = new GroupedLongMap(storage.summaryPool(), storage.pageLimiter());
   }
@@ -77,6 +79,6 @@ public final class ProcessOrder {
   }
 
   private boolean ownsProcess(long process) {
-    return BlockGrouper.findPartition(GroupedLongMap.getGroup(process), SHARD_COUNT) == shard;
+    return BlockGrouper.findPartition(GroupedLongMap.getGroup(process), shardCount) == shard;
   }
 }
