@@ -183,6 +183,14 @@ final class CheckPipeline implements AutoCloseable {
     return inference.consumeBlocks();
   }
 
+  long getPendingEdgeCount() {
+    return graph.getPendingEdgeCount();
+  }
+
+  int countClusters() {
+    return graph.getClusters().selectClusters().cardinality();
+  }
+
   boolean hasSweepBegun() {
     return inference.hasSweepBegun();
   }

@@ -31,7 +31,9 @@ public final class LiveCheck implements AutoCloseable {
   private boolean hasComputedDigests;
   private boolean isPreparedForEnd;
 
-  /** The seal usually follows that query, after the nodes have stopped. */
+  private final Set<Integer> listedClusters = new HashSet<>();
+
+  /** The seal usually follows the last cluster's query, after the nodes have stopped. */
   private boolean hasListedIncompleteKeys;
 
   public LiveCheck(HistorySource history, CheckOptions options) {
@@ -55,6 +57,7 @@ public final class LiveCheck implements AutoCloseable {
     if (hasComputedDigests && !isPreparedForEnd) {
       isPreparedForEnd = true;
       pipeline.prepareForEnd();
+      schedule.recordNewEdges(System.nanoTime());
     }
     if (pollInterval.isZero() || hasListedIncompleteKeys) {
       hasListedIncompleteKeys = false;
@@ -85,7 +88,8 @@ public final class LiveCheck implements AutoCloseable {
    */
   public Optional<Map<Integer, KeyPage>> listIncompleteKeys(
       Map<Integer, Long> firstKeyByCluster, int pageSize) {
-    hasListedIncompleteKeys = true;
+    listedClusters.addAll(firstKeyByCluster.keySet());
+    hasListedIncompleteKeys = listedClusters.size() >= pipeline.countClusters();
     return queryUnlessGaps(() -> pipeline.listIncompleteKeys(firstKeyByCluster, pageSize));
   }
 
@@ -106,12 +110,21 @@ public final class LiveCheck implements AutoCloseable {
   }
 
   private void consumeBlocks() {
+    long edgeCount = pipeline.getPendingEdgeCount();
     schedule.recordStep(pipeline.consumeBlocks(), history.getTransactionCount());
+    if (pipeline.getPendingEdgeCount() != edgeCount) {
+      schedule.recordNewEdges(System.nanoTime());
+    }
   }
 
   private <T> Optional<T> queryUnlessGaps(Supplier<T> query) {
     consumeBlocks();
     return history.getGaps().isEmpty() ? Optional.of(query.get()) : Optional.empty();
+  }
+
+  /** Returns whether {@link #computeInterimResult} would have to search the graph again. */
+  public boolean hasUnsearchedBlocks() {
+    return schedule.hasUnsearchedBlocks();
   }
 
   /** Returns whether the digests were requested or the final sweep has begun. */

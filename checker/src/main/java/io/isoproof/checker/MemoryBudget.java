@@ -57,7 +57,11 @@ record MemoryBudget(long limitBytes, long maxHeapBytes) {
     return getHeapBytes() / 100 * INFERENCE_HEAP_PERCENT;
   }
 
-  /** Returns the heap for active keys, which includes the buffers of threads that are not used. Where the limit is only a budget, it includes some of the JVM's further heap, which only a million live keys need. */
+  /**
+   * Returns the heap for active keys, which includes the buffers of threads that are not used.
+   * Where the limit is only a budget, it includes some of the JVM's further heap, which only a
+   * million live keys need.
+   */
   long getActiveKeyBytes(int threadCount) {
     return getInferenceHeapBytes() / 2
         + Math.max(0, getHeapBytes() - threadCount * HEAP_BYTES_PER_THREAD) / 4

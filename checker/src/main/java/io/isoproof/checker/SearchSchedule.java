@@ -10,8 +10,11 @@ final class SearchSchedule {
   /** The pause after a search of all pages, in multiples of its work. */
   private static final int PAUSE_FACTOR = 8;
 
-  /** The same after the workload, when the sweep can change every page many times. */
+  /** The same after the workload. The sweep can change every page, so new edges restart it. */
   private static final int SWEEP_PAUSE_FACTOR = 2;
+
+  /** No further edge for this long means that the sweep has gone on to the digests. */
+  private static final long MAX_EDGE_PAUSE_NANOS = 2_000_000_000;
 
   enum Scope {
     NONE,
@@ -29,10 +32,12 @@ final class SearchSchedule {
   private boolean isCatchingUp;
   private long lastSearchEndNanos;
   private long lastWorkNanos;
+  private long lastEdgeNanos;
 
   SearchSchedule(long buildLagRanks, long nowNanos) {
     this.buildLagRanks = buildLagRanks;
     lastSearchEndNanos = nowNanos;
+    lastEdgeNanos = nowNanos;
   }
 
   /** Records a step of inference, after which the history has {@code newTransactionCount}. */
@@ -40,6 +45,15 @@ final class SearchSchedule {
     hasUnsearchedBlocks |= hasChanges;
     isCatchingUp = newTransactionCount - transactionCount > buildLagRanks / 2;
     transactionCount = newTransactionCount;
+  }
+
+  /** Records that the graph has gained edges, or is about to. */
+  void recordNewEdges(long nowNanos) {
+    lastEdgeNanos = nowNanos;
+  }
+
+  boolean hasUnsearchedBlocks() {
+    return hasUnsearchedBlocks;
   }
 
   /** Ends the pause, because the verdict is about to need the search. */
@@ -53,6 +67,9 @@ final class SearchSchedule {
       return Scope.NONE;
     }
     long pauseNanos = lastWorkNanos * (hasWorkloadEnded ? SWEEP_PAUSE_FACTOR : PAUSE_FACTOR);
+    if (hasWorkloadEnded && nowNanos - lastEdgeNanos < Math.min(pauseNanos, MAX_EDGE_PAUSE_NANOS)) {
+      return Scope.NONE;
+    }
     if (!isCatchingUp && nowNanos - lastSearchEndNanos >= pauseNanos) {
       return Scope.ALL_PAGES;
     }

@@ -28,6 +28,20 @@ class SearchScheduleTest {
   }
 
   @Test
+  void newEdgesRestartThePauseOnlyAfterTheWorkload() {
+    schedule.recordSearch(Scope.ALL_PAGES, 100, 100);
+    schedule.recordStep(true, 10);
+
+    schedule.recordNewEdges(1_000);
+
+    assertThat(schedule.selectScope(1_000, false)).isEqualTo(Scope.ALL_PAGES);
+    assertThat(schedule.selectScope(1_199, true)).isEqualTo(Scope.NONE);
+    assertThat(schedule.selectScope(1_200, true)).isEqualTo(Scope.ALL_PAGES);
+    schedule.skipPause();
+    assertThat(schedule.selectScope(1_000, true)).isEqualTo(Scope.ALL_PAGES);
+  }
+
+  @Test
   void catchUpSearchesBuiltPagesAndThenAllPages() {
     schedule.recordStep(true, 2_000);
     assertThat(schedule.selectScope(0, false)).isEqualTo(Scope.BUILT_PAGES);

@@ -277,7 +277,9 @@ final class RunFollower {
 
   private boolean isWarmUpDue() {
     return history.getTransactionCount() > 0
-        && (check.hasWorkloadEnded() ? isLastWarmUpDue : System.nanoTime() - nextWarmUpNanos >= 0);
+        && (check.hasWorkloadEnded()
+            ? isLastWarmUpDue && !check.hasUnsearchedBlocks()
+            : System.nanoTime() - nextWarmUpNanos >= 0);
   }
 
   /** Digests, proofs and reports take several times as long in code that has never run. */
@@ -306,6 +308,8 @@ final class RunFollower {
       if (query instanceof CheckerMessage.ListDigests) {
         isLastWarmUpDue = !check.hasWorkloadEnded();
         lowerCompilerPriority();
+      } else {
+        isLastWarmUpDue = false;
       }
       lastAnswer =
           CheckerQueries.answerQuery(query, check, history.getWorkerBatchCounts(), configuration);

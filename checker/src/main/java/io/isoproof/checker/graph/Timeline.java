@@ -175,7 +175,9 @@ public final class Timeline {
     return getValue(getPage(graph.getPageIndex(rank)).ends(), graph.getRow(rank), Timing.NO_END);
   }
 
-  /** Copies the ends of {@code count} rows of one page from {@code rank} on, as far as it has any. */
+  /**
+   * Copies the ends of {@code count} rows of one page from {@code rank} on, as far as it has any.
+   */
   public void copyEnds(long rank, int count, long[] target) {
     PackedColumn ends = getPage(graph.getPageIndex(rank)).ends();
     int row = Math.min(graph.getRow(rank), ends.size());

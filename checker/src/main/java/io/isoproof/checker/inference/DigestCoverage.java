@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -73,14 +74,17 @@ final class DigestCoverage {
         .mapToLong(entry -> entry.read().rank());
   }
 
-  /** Returns the keys that a digest of their range leaves out, some of them repeatedly. */
-  LongStream streamExcludedKeys() {
+  /**
+   * Returns some clusters' keys that a digest of their range leaves out, some of them repeatedly.
+   */
+  LongStream streamExcludedKeys(IntPredicate isSelectedCluster) {
     LongList keys = new LongArrayList();
     for (List<Entry> rangeEntries : entriesByRange.values()) {
       ListDigest previous = null;
       for (Entry entry : rangeEntries) {
         // Every node repeats a digest.
-        if (!entry.read().digest().equals(previous)) {
+        if (isSelectedCluster.test(KeyRanges.findCluster(entry.read().digest().firstKey()))
+            && !entry.read().digest().equals(previous)) {
           previous = entry.read().digest();
           keys.addAll(previous.excludedKeys());
         }

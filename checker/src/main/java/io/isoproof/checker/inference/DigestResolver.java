@@ -37,6 +37,10 @@ final class DigestResolver {
   private final DigestFinder finder;
   private final AtomicLong firstSweepRank;
   private final Map<Map<Integer, Long>, EarlierLists> earlierListsByBatchCounts = new HashMap<>();
+
+  /** For each digest that has matched, the sum of all of its range's keys at that time. */
+  private final IdentityHashMap<ListDigest, ListDigest> matchedTotals = new IdentityHashMap<>();
+
   private DigestCoverage coverage = new DigestCoverage(List.of());
   private long coveredTransactionCount;
 
@@ -73,8 +77,7 @@ final class DigestResolver {
     RangeTotals totals = reads.isEmpty() ? new RangeTotals() : keys.sumLongestReads();
     List<DigestCoverage.Entry> entries = new ArrayList<>();
     List<DigestRead> outdatedReads = new ArrayList<>();
-    // Every node repeats a digest, as the same object.
-    IdentityHashMap<ListDigest, Boolean> matchesByDigest = new IdentityHashMap<>();
+    IdentityHashMap<ListDigest, Boolean> matchesByDigest = matchFirstDigests(reads, totals);
     for (DigestRead read : reads) {
       var entry = new DigestCoverage.Entry(read, LongSet.of(), Long2ObjectMaps.emptyMap());
       if (matchesByDigest.computeIfAbsent(read.digest(), _ -> matchesDigest(entry, totals))) {
@@ -89,6 +92,40 @@ final class DigestResolver {
           .forEach(entries::add);
     }
     return new DigestCoverage(entries);
+  }
+
+  /**
+   * Returns whether the first digest of each range denotes the present version orders. Every node
+   * repeats it, as the same object. A match lasts while the sum of its whole range is unchanged.
+   */
+  private IdentityHashMap<ListDigest, Boolean> matchFirstDigests(
+      List<DigestRead> reads, RangeTotals totals) {
+    Map<Long, ListDigest> digestsByRange = new HashMap<>();
+    reads.forEach(read -> digestsByRange.putIfAbsent(read.digest().firstKey(), read.digest()));
+    IdentityHashMap<ListDigest, Boolean> matches = new IdentityHashMap<>();
+    List<ListDigest> unmatched = new ArrayList<>();
+    for (ListDigest digest : digestsByRange.values()) {
+      ListDigest matchedTotal = matchedTotals.get(digest);
+      if (matchedTotal != null && totals.getSum(digest.firstKey()).matchesDigest(matchedTotal)) {
+        matches.put(digest, true);
+      } else {
+        unmatched.add(digest);
+      }
+    }
+    RangeTotals included =
+        keys.subtractLongestReads(
+            unmatched.stream()
+                .flatMapToLong(digest -> digest.excludedKeys().stream().mapToLong(key -> key)));
+    included.addTotals(totals);
+    for (ListDigest digest : unmatched) {
+      boolean isMatch = included.getSum(digest.firstKey()).matchesDigest(digest);
+      matches.put(digest, isMatch);
+      if (isMatch) {
+        matchedTotals.put(
+            digest, totals.getSum(digest.firstKey()).createDigest(digest.firstKey(), List.of()));
+      }
+    }
+    return matches;
   }
 
   private boolean matchesDigest(DigestCoverage.Entry entry, RangeTotals totals) {

@@ -130,9 +130,13 @@ public final class Inference {
     digestResolver = new DigestResolver(context, keys);
     sweepPlanner = new SweepPlanner(context, keys);
     int shardCount =
-        settings.orderScope().includes(OrderScope.PROCESS) ? Math.min(ProcessOrder.MAX_SHARD_COUNT, pool.getWorkerCount()) : 0;
+        settings.orderScope().includes(OrderScope.PROCESS)
+            ? Math.min(ProcessOrder.MAX_SHARD_COUNT, pool.getWorkerCount())
+            : 0;
     processShards =
-        IntStream.range(0, shardCount).mapToObj(shard -> new ProcessOrder(shard, shardCount, storage)).toList();
+        IntStream.range(0, shardCount)
+            .mapToObj(shard -> new ProcessOrder(shard, shardCount, storage))
+            .toList();
   }
 
   /**

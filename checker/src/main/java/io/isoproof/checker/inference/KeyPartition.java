@@ -19,11 +19,10 @@ import io.isoproof.checker.storage.OffHeapLongMap;
 import io.isoproof.checker.storage.Prefetcher;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.digest.ListSum;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +56,10 @@ final class KeyPartition {
         new ArchiveIndex(
             storage,
             context.settings().expectsDigests() || context.settings().mayPermitDirtyReads());
+  }
+
+  int getIndex() {
+    return partition;
   }
 
   long getKeyCount() {
@@ -154,20 +157,45 @@ final class KeyPartition {
     }
   }
 
-  /** Returns the keys for which no digest may stand. */
-  LongList listKeysRequiringLists(RankSet observedRanks, KeyArchive archive) {
-    LongList keys = new LongArrayList();
-    Consumer<KeyState> collector =
-        state -> {
+  /**
+   * Adds the keys for which no digest may stand to {@code excludedKeys}. Returns what turns {@link
+   * KeyArchive#getTotals} into the sums of the other keys' longest reads.
+   */
+  RangeTotals sumIncludedKeys(LongSet excludedKeys, KeyArchive archive) {
+    RankSet observedRanks = context.graph().getObservedRanks();
+    RangeTotals totals = new RangeTotals();
+    BiConsumer<KeyState, Boolean> classifier =
+        (state, isSummed) -> {
           if (!state.hasCompleteRead(observedRanks) || state.isIrregular()) {
-            keys.add(state.key);
+            excludedKeys.add(state.key);
+          } else if (!isSummed) {
+            totals.addLongestRead(state);
           }
         };
-    activeKeys.getStates().forEach(collector);
+    activeKeys.visitKeys(
+        (state, key) -> {
+          totals.addRange(key);
+          if (!excludedKeys.contains(key)) {
+            classifier.accept(state, false);
+          }
+        });
     LongSet candidates = index.listUnfinishedKeys(observedRanks, null);
     index.collectIrregularKeys(candidates);
-    visitArchivedKeys(index.sortByAddress(candidates.toLongArray()), archive, collector);
-    return keys;
+    candidates.forEach(totals::addRange);
+    candidates.removeIf(excludedKeys::contains);
+    visitArchivedKeys(
+        index.sortByAddress(candidates.toLongArray()),
+        archive,
+        state -> classifier.accept(state, ArchiveHandle.isSummed(index.getEntry(state.key))));
+    excludedKeys.forEach(
+        key -> {
+          long entry =
+              activeKeys.findState(key) == null ? index.getEntry(key) : OffHeapLongMap.ABSENT;
+          if (ArchiveHandle.isSummed(entry)) {
+            archive.addSummary(key, entry, totals.getSum(key), -1);
+          }
+        });
+    return totals;
   }
 
   /** Sums the longest read of each key that {@link KeyArchive#getTotals} omits. */

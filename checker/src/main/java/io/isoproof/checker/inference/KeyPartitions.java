@@ -7,10 +7,17 @@ import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.checker.parallel.WorkerLocal;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.history.digest.ListSum;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Access to all keys between the phases of inference. The pipeline's thread owns an instance. */
 record KeyPartitions(
@@ -55,6 +62,54 @@ record KeyPartitions(
           RangeTotals remainder = partition.sumRemainingKeys(worker.archive);
           synchronized (totals) {
             totals.addTotals(remainder);
+          }
+        });
+    return totals;
+  }
+
+  /**
+   * Returns the sums of the longest reads without {@code recentKeys} and the keys for which no
+   * digest may stand. It passes each key that it leaves out to {@code excluder}, once.
+   */
+  RangeTotals sumIncludedKeys(LongStream recentKeys, LongConsumer excluder) {
+    List<LongList> recentKeysByPartition = splitKeys(recentKeys);
+    RangeTotals totals = sumArchivedKeys();
+    visitPartitions(
+        (worker, partition) -> {
+          LongSet excludedKeys =
+              new LongOpenHashSet(recentKeysByPartition.get(partition.getIndex()));
+          RangeTotals difference = partition.sumIncludedKeys(excludedKeys, worker.archive);
+          synchronized (totals) {
+            totals.addTotals(difference);
+            excludedKeys.forEach(excluder);
+          }
+        });
+    return totals;
+  }
+
+  /** Returns the keys of each partition. */
+  List<LongList> splitKeys(LongStream keys) {
+    List<LongList> lists =
+        Stream.<LongList>generate(LongArrayList::new).limit(partitions.size()).toList();
+    keys.forEach(key -> lists.get(BlockGrouper.findPartition(key, lists.size())).add(key));
+    return lists;
+  }
+
+  /**
+   * Returns the negated sums of the longest reads of {@code keys}. It takes them by partition, so
+   * that each index stays in the processor's cache.
+   */
+  RangeTotals subtractLongestReads(LongStream keys) {
+    List<LongList> keysByPartition = splitKeys(keys);
+    RangeTotals totals = new RangeTotals();
+    visitPartitions(
+        (worker, partition) -> {
+          RangeTotals part = new RangeTotals();
+          keysByPartition
+              .get(partition.getIndex())
+              .forEach(key -> partition.subtractLongestRead(key, worker.archive, part.getSum(key)));
+          synchronized (totals) {
+            totals.addTotals(part);
           }
         });
     return totals;

@@ -11,9 +11,10 @@ import io.isoproof.history.MicroOperation;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListDigest;
-import io.isoproof.history.digest.ListSum;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -48,34 +48,28 @@ final class SweepPlanner {
    * that lack {@link KeyState#hasCompleteRead} or are {@link KeyState#isIrregular}.
    */
   List<ListDigest> computeDigests(LongStream recentKeys) {
-    Map<Long, LongSet> excludedByRange = new HashMap<>();
-    LongConsumer excluder =
-        key ->
-            excludedByRange
-                .computeIfAbsent(KeyRanges.findFirstKey(key), _ -> new LongOpenHashSet())
-                .add(key);
-    recentKeys.forEach(excluder);
-    RankSet observedRanks = context.graph().getObservedRanks();
-    keys.mapPartitions(
-            (worker, partition) -> partition.listKeysRequiringLists(observedRanks, worker.archive))
-        .forEach(partitionKeys -> partitionKeys.forEach(excluder));
-    RangeTotals totals = keys.sumLongestReads();
+    Long2ObjectMap<LongList> excludedByRange = new Long2ObjectOpenHashMap<>();
+    RangeTotals totals =
+        keys.sumIncludedKeys(
+            recentKeys,
+            key ->
+                excludedByRange
+                    .computeIfAbsent(KeyRanges.findFirstKey(key), _ -> new LongArrayList())
+                    .add(key));
     List<Long> ranges = new ArrayList<>(totals.getSumsByRange().keySet());
     ranges.sort(
         Comparator.<Long>comparingInt(
-                range -> excludedByRange.getOrDefault(range, LongSet.of()).size())
+                range -> excludedByRange.getOrDefault((long) range, LongList.of()).size())
             .thenComparing(Comparator.naturalOrder()));
     List<ListDigest> digests = new ArrayList<>();
     long excludedCount = 0;
     for (long range : ranges) {
-      LongSet excludedKeys = excludedByRange.getOrDefault(range, LongSet.of());
+      LongList excludedKeys = excludedByRange.getOrDefault(range, LongList.of());
       excludedCount += excludedKeys.size();
       if (excludedCount > MAX_EXCLUDED_KEY_COUNT) {
         break;
       }
-      ListSum sum = totals.getSum(range);
-      excludedKeys.forEach(key -> keys.subtractLongestRead(key, sum));
-      digests.add(sum.createDigest(range, List.copyOf(excludedKeys)));
+      digests.add(totals.getSum(range).createDigest(range, excludedKeys));
     }
     return digests;
   }

@@ -2,16 +2,12 @@ package io.isoproof.checker.inference;
 
 import io.isoproof.checker.inference.archive.ArchiveHandle;
 import io.isoproof.checker.inference.archive.ArchiveIndex;
-import io.isoproof.checker.inference.grouping.BlockGrouper;
 import io.isoproof.checker.inference.rules.InferenceContext;
 import io.isoproof.history.digest.KeyRanges;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Selects the archived keys that the sweep may have missed, or read incompletely. If every range is
@@ -34,12 +30,11 @@ record UnfinishedKeys(
       KeyPartitions keys,
       DigestCoverage digests,
       IntPredicate isSelectedCluster) {
-    int partitionCount = keys.partitions().size();
     return new UnfinishedKeys(
         context,
         digests,
-        splitKeys(digests.streamExcludedKeys(), partitionCount),
-        splitKeys(digests.streamLaterKeys(), partitionCount),
+        keys.splitKeys(digests.streamExcludedKeys(isSelectedCluster)),
+        keys.splitKeys(digests.streamLaterKeys()),
         context.hasSweep()
             && (!context.settings().expectsDigests()
                 || keys.sumArchivedKeys()
@@ -64,12 +59,5 @@ record UnfinishedKeys(
         .filter(key -> ArchiveHandle.isArchived(index.getEntry(key)))
         .forEach(keys::add);
     return keys;
-  }
-
-  private static List<LongList> splitKeys(LongStream keys, int partitionCount) {
-    List<LongList> lists =
-        Stream.<LongList>generate(LongArrayList::new).limit(partitionCount).toList();
-    keys.forEach(key -> lists.get(BlockGrouper.findPartition(key, partitionCount)).add(key));
-    return lists;
   }
 }

@@ -37,7 +37,8 @@ final class PageResult {
     }
     List<AnomalyType> acyclicTypes = new ArrayList<>();
     for (AnomalyType type : types.reversed()) {
-      if (cyclicTypes.contains(type) || acyclicTypes.stream().anyMatch(acyclic -> CycleTypes.includes(acyclic, type))) {
+      if (cyclicTypes.contains(type)
+          || acyclicTypes.stream().anyMatch(acyclic -> CycleTypes.includes(acyclic, type))) {
         continue;
       }
       hasSearchedWriteCycles |= type.isWriteCycle();
@@ -59,7 +60,9 @@ final class PageResult {
       long visitBudget) {
     if (search.searchPages(AnomalyType.G2_ITEM, IntList.of(pageIndex), visitBudget, _ -> false)
         == DepthFirstSearch.Status.CYCLIC) {
-      types.stream().filter(type -> CycleTypes.includes(type, AnomalyType.G2_ITEM)).forEach(cyclicTypes::add);
+      types.stream()
+          .filter(type -> CycleTypes.includes(type, AnomalyType.G2_ITEM))
+          .forEach(cyclicTypes::add);
     }
     footprint.addSearch(search, versions);
   }

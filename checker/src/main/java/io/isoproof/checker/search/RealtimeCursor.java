@@ -1,13 +1,13 @@
 package io.isoproof.checker.search;
 
-import java.util.ArrayList;
-import java.util.List;
 import static io.isoproof.checker.graph.TimePage.GROUP_SIZE;
 
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.Timeline;
 import io.isoproof.history.Timing;
 import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongPredicate;
 
 /**
@@ -116,7 +116,8 @@ final class RealtimeCursor {
   private long scanFirstGroup(long start, long minRank) {
     RowGroup group = groups.first();
     if (minRank > group.baseRank) {
-      group.remainingRows &= minRank < group.baseRank + groupSize ? -1L << (minRank - group.baseRank) : 0;
+      group.remainingRows &=
+          minRank < group.baseRank + groupSize ? -1L << (minRank - group.baseRank) : 0;
     }
     long minEnd = Timing.NO_END;
     for (long rows = group.remainingRows; rows != 0; rows &= rows - 1) {

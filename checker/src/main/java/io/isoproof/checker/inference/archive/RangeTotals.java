@@ -21,6 +21,11 @@ public final class RangeTotals {
     return sums.computeIfAbsent(KeyRanges.findFirstKey(key), _ -> new ListSum());
   }
 
+  /** Gives the range of {@code key} a sum, which is 0 if it is new. */
+  public void addRange(long key) {
+    ListSum _ = getSum(key);
+  }
+
   /** Returns the sums by the first key of their ranges. */
   public Map<Long, ListSum> getSumsByRange() {
     return sums;

@@ -1,11 +1,13 @@
 package io.isoproof.checker.inference.key;
 
 import io.isoproof.checker.storage.Storage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,12 @@ public final class ActiveKeys {
 
   public List<KeyState> getStates() {
     return states;
+  }
+
+  /** Passes each state with its key, so that {@code visitor} need not load the state. */
+  public void visitKeys(ObjLongConsumer<KeyState> visitor) {
+    Long2ObjectMaps.fastForEach(
+        statesByKey, entry -> visitor.accept(entry.getValue(), entry.getLongKey()));
   }
 
   /** Adds an empty state for a key that is used at {@code rank}. */

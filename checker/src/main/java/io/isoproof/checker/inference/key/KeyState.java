@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongLists;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Everything that later operations on one key can depend on. Instances are reused for other keys.
@@ -250,12 +249,12 @@ public final class KeyState {
 
   /** Returns whether the longest read has exactly the committed appends. */
   public boolean hasCompleteRead(RankSet observedRanks) {
-    return isResolved()
-        && IntStream.range(0, elements.size())
-            .allMatch(
-                element ->
-                    Append.hasCommitted(elements.getAppend(element), observedRanks)
-                        == (element < length));
+    for (int element = 0; element < elements.size(); element++) {
+      if (Append.hasCommitted(elements.getAppend(element), observedRanks) != (element < length)) {
+        return false;
+      }
+    }
+    return isResolved();
   }
 
   /**
