@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 final class ChildProcesses {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** An active run writes its status every second, and restarts a silent coordinator itself. */
+  private static final Duration STATUS_TIMEOUT = Duration.ofMinutes(5);
+
   private final RunFiles files;
 
   /** The agent and the nodes of a child that was killed. They stay for the heal. */
@@ -41,8 +44,8 @@ final class ChildProcesses {
   }
 
   /**
-   * Executes {@code isoproof ARGUMENTS}, and returns its exit code, or empty if it was killed after
-   * {@code timeout}.
+   * Executes {@code isoproof ARGUMENTS}, and returns its exit code, or empty if it was killed because
+   * it exceeded {@code timeout} or its run wrote no status.
    *
    * @param startListener gets the process once it has its arguments
    */
@@ -89,16 +92,29 @@ final class ChildProcesses {
   private boolean awaitExit(ProcessTree child, Duration timeout)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    boolean hasExited = true;
-    while (hasExited && (child.isRootAlive() || files.isActive())) {
+    long changeNanos = startNanos;
+    long modifiedMillis = 0;
+    boolean isHung = false;
+    while (!isHung && (child.isRootAlive() || files.isActive() || hasCoordinator())) {
       Thread.sleep(POLL_INTERVAL);
-      hasExited = System.nanoTime() - startNanos < timeout.toNanos();
+      long nowNanos = System.nanoTime();
+      // Each new status replaces a file of the directory.
+      long newModifiedMillis = files.directory().toFile().lastModified();
+      if (newModifiedMillis != modifiedMillis || !files.isActive()) {
+        modifiedMillis = newModifiedMillis;
+        changeNanos = nowNanos;
+      }
+      isHung = nowNanos - startNanos > timeout.toNanos() || nowNanos - changeNanos > STATUS_TIMEOUT.toNanos();
     }
-    if (!hasExited) {
+    if (isHung) {
       killControlProcesses(child);
     }
     Files.deleteIfExists(resolveIdentityFile());
-    return hasExited;
+    return !isHung;
+  }
+
+  private boolean hasCoordinator() {
+    return ProcessEntry.readAll().stream().anyMatch(this::isCoordinator);
   }
 
   /** Killing the nodes too would be a fault that the test has not planned. */

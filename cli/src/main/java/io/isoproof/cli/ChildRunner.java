@@ -6,7 +6,6 @@ import io.isoproof.campaign.run.RunRequest;
 import io.isoproof.campaign.run.RunResult;
 import io.isoproof.campaign.run.Runner;
 import io.isoproof.coordinator.launch.RunRetention;
-import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestFile;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunFiles;
@@ -71,13 +70,14 @@ final class ChildRunner implements Runner {
     }
     arguments.addAll(List.of("--", request.testFile().toString()));
     Duration timeout = runTimeout == null ? RunRequest.computeTimeout(request.test()) : runTimeout;
+    long startNanos = System.nanoTime();
     OptionalInt exitCode = children.executeCommand(arguments, timeout, this::addRun);
+    long elapsedSeconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
     RunResult result = completeRun(files, children, request.overrides());
     String logHint = "Read " + children.resolveLog().getFileName() + ".";
     if (exitCode.isEmpty()) {
       return result.prependReason(
-          "The run was killed after %s, and healed. %s"
-              .formatted(Quantities.formatDuration(timeout), logHint));
+          "The run hung or exceeded its timeout, and was killed after %d s. %s".formatted(elapsedSeconds, logHint));
     }
     if (exitCode.getAsInt() == ExitCode.BAD_INPUT && result.kind() != RunOutcome.Kind.BAD_INPUT) {
       String reason = "The run ended with exit code 254. " + logHint;

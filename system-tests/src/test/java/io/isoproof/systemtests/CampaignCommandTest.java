@@ -2,6 +2,7 @@ package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.campaign.CampaignDirectory;
 import io.isoproof.campaign.CampaignRun;
 import io.isoproof.report.JunitXml;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +23,7 @@ class CampaignCommandTest {
       duration: 1h
       fail-fast: true
       database: {nodes: 1}
-      workload: {workers: 8, rate: 300, shapes: [hot]}
+      workload: {workers: 16, rate: 500, live-keys: 8}
       recording: {recorders: 1}
       faults: none
       """;
@@ -92,8 +94,26 @@ class CampaignCommandTest {
     }
 
     assertThat(result.exitCode()).as(result.standardError()).isEqualTo(2);
-    assertThat(result.standardOutput()).contains("2 unknown: The run was killed after 8s");
+    assertThat(result.standardOutput()).contains("2 unknown: The run hung or exceeded its timeout");
     IsoproofProcess.waitUntil("no process is left", () -> TestRun.listMarkedProcesses(resolveCampaigns()).isEmpty());
+  }
+
+  @Test
+  void fleetServesRunsInTurnAndTheirHistoriesAreFetched() throws Exception {
+    Result result;
+    try (LoopbackFleet fleet = new LoopbackFleet(directory)) {
+      fleet.startAgent(1, "node,recorder,worker,checker", Map.of());
+      writeTestFile(LONG_TEST + fleet.formatFleetSection());
+      try (IsoproofProcess campaign = startCampaign("--seeds=2", "--jobs=2", "--set=database.options.bug=lost-update")) {
+        result = campaign.awaitResult();
+      }
+    }
+
+    assertThat(result.exitCode()).as(result.standardError()).isEqualTo(1);
+    assertThat(result.standardOutput()).contains("Runs of 1 test: 2 invalid.");
+    for (int number : List.of(1, 2)) {
+      assertThat(resolveRun(number).directory().resolve("recorders/r1")).isNotEmptyDirectory();
+    }
   }
 
   @Test
@@ -110,6 +130,22 @@ class CampaignCommandTest {
     assertThat(run.standardError()).contains("Run them with 'isoproof campaign'");
     assertThat(JunitXml.hasProblem(suite)).isTrue();
     assertThat(listRuns()).isEmpty();
+  }
+
+  @Test
+  void everyCombinationOfTheExamplesIsValid() throws Exception {
+    ProcessBuilder builder =
+        IsoproofProcess.createBuilder("campaign", "--dry-run", IsoproofProcess.HOME.resolve("examples/postgresql-matrix.yaml"));
+    DurableFiles.listDirectory(IsoproofProcess.HOME.resolve("examples/hunt")).forEach(file -> builder.command().add(file.toString()));
+    builder.environment().put("MYSQL_PASSWORD", "unused");
+
+    try (IsoproofProcess campaign = IsoproofProcess.startProcess(directory, builder)) {
+      Result result = campaign.awaitResult();
+
+      assertThat(result.exitCode()).as(result.standardError()).isZero();
+      assertThat(result.standardOutput()).contains("postgresql-matrix: version=12.3, isolation=serializable\n", "galera: ");
+    }
+    assertThat(resolveCampaigns()).doesNotExist();
   }
 
   private void writeTestFile(String text) throws IOException {

@@ -57,19 +57,24 @@ final class LoopbackFleet implements AutoCloseable {
     return directory.resolve("agent" + number);
   }
 
+  /** Returns the line of a test file that uses the agents that have been started. */
+  String formatFleetSection() {
+    return "fleet: {coordinators: %s, agents: %d, join-timeout: 3m}".formatted(coordinators, agentNumbers.size());
+  }
+
   /** Starts a run on the agents that have been started, with the YAML {@code databaseSection}. */
   TestRun startRun(String name, String databaseSection, String... options) throws IOException {
     return new TestRun(
         directory.resolve(name),
         """
         duration: 1h
-        fleet: {coordinators: %s, agents: %d, join-timeout: 3m}
+        %s
         database: %s
         recording: {recorders: 1}
         workload: {workers: 4, rate: 200}
         faults: none
         """
-            .formatted(coordinators, agentNumbers.size(), databaseSection),
+            .formatted(formatFleetSection(), databaseSection),
         options);
   }
 

@@ -12,18 +12,23 @@ import org.junit.jupiter.api.Test;
 /** Checks the GitHub Actions workflow of docs/deployment.md, whose steps run under bash -e. */
 class NightlyRecipeTest {
   @Test
-  void fetchDoesNotDependOnTheExitCodeOfHeal() throws IOException {
+  void campaignKeepsItsDirectoryAndDecidesTheJob() throws IOException {
     String page =
         Files.readString(Path.of(System.getProperty("isoproof.home"), "docs/deployment.md"));
     int startIndex = page.indexOf("name: isolation");
     JsonNode workflow =
         new YAMLMapper().readTree(page.substring(startIndex, page.indexOf("```", startIndex)));
 
-    assertThat(workflow.at("/jobs/test/steps"))
-        .anySatisfy(
-            step -> {
-              assertThat(step.path("run").asText()).matches("\\S+/isoproof fetch run");
-              assertThat(step.path("if").asText()).isEqualTo("failure() || cancelled()");
-            });
+    // A checkout cleans the workspace.
+    assertThat(workflow.at("/env/NIGHTS").asText()).startsWith("/");
+    JsonNode campaign = workflow.at("/jobs/test/steps/1");
+    assertThat(campaign.fieldNames()).toIterable().containsExactly("run");
+    assertThat(campaign.path("run").asText())
+        .matches("\\S+/isoproof campaign [^;|&]* --directory \"\\$NIGHTS\"")
+        .contains("--label \"$GITHUB_RUN_ID\"");
+    JsonNode comparison = workflow.at("/jobs/test/steps/2");
+    assertThat(comparison.path("run").asText()).endsWith("/isoproof compare \"$NIGHTS\"");
+    assertThat(comparison.path("if").asText()).isEqualTo("always()");
+    assertThat(comparison.path("continue-on-error").asBoolean()).isTrue();
   }
 }
