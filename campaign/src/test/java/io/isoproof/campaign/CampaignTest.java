@@ -61,8 +61,10 @@ class CampaignTest {
             "test: bug=none\n  2 valid\n",
             "test: bug=lost-update\n  2 invalid: lost-update in 2\n");
     assertThat(readFile("junit.xml"))
-        .contains("tests=\"3\" failures=\"1\" errors=\"0\"", "name=\"test: bug=none\" time=\"140.000\"");
-    assertThat(readFile("index.html")).containsPattern("href=\"0001-\\w+/004-test-lost-update/report.html\"");
+        .contains(
+            "tests=\"3\" failures=\"1\" errors=\"0\"", "name=\"test: bug=none\" time=\"140.000\"");
+    assertThat(readFile("index.html"))
+        .containsPattern("href=\"0001-\\w+/004-test-lost-update/report.html\"");
   }
 
   @ParameterizedTest
@@ -78,7 +80,8 @@ class CampaignTest {
     FakeRunner runner = createScriptedRunner(createResult(first), createResult(second));
 
     assertThat(executeCampaign(createPlan("", 2), runner, 1).decideKind()).isEqualTo(expected);
-    assertThat(JunitXml.hasProblem(campaigns.root().resolve("junit.xml"))).isEqualTo(!expected.isPassing());
+    assertThat(JunitXml.hasProblem(campaigns.root().resolve("junit.xml")))
+        .isEqualTo(!expected.isPassing());
   }
 
   @Test
@@ -94,7 +97,8 @@ class CampaignTest {
 
     CampaignReport report = executeCampaign(createPlan("seed: 1", 3), runner, 1);
 
-    assertThat(report.formatText()).contains("2 valid, 1 unknown: Cannot execute the run: cannot start java");
+    assertThat(report.formatText())
+        .contains("2 valid, 1 unknown: Cannot execute the run: cannot start java");
     assertThat(report.decideKind()).isEqualTo(Kind.UNKNOWN);
   }
 
@@ -141,7 +145,17 @@ class CampaignTest {
       runs.set(index, runs.get(index).withResult(null, 0, false));
     }
     campaigns.writeCampaign(
-        new CampaignState(whole.name(), whole.planDigest(), null, 0, whole.firstSeed(), 4, whole.tests(), runs, 0, false));
+        new CampaignState(
+            whole.name(),
+            whole.planDigest(),
+            null,
+            0,
+            whole.firstSeed(),
+            4,
+            whole.tests(),
+            runs,
+            0,
+            false));
     List<RunRequest> requests = firstRunner.getRequests();
     Files.delete(requests.get(3).directory());
     FakeRunner runner = new FakeRunner(_ -> createResult());
@@ -150,7 +164,9 @@ class CampaignTest {
 
     CampaignReport report = executeCampaign(plan, runner, 1);
 
-    assertThat(runner.getRequests()).extracting(RunRequest::seed).containsExactly(requests.get(1).seed(), requests.get(3).seed());
+    assertThat(runner.getRequests())
+        .extracting(RunRequest::seed)
+        .containsExactly(requests.get(1).seed(), requests.get(3).seed());
     assertThat(report.formatText()).contains("3 valid, 1 invalid: G2-item in 1");
     assertThat(campaigns.listCampaigns()).hasSize(1);
   }
@@ -178,7 +194,9 @@ class CampaignTest {
     executeCampaign(createPlan("duration: 6s", 3), runner, 1);
 
     assertThat(runner.getRequests()).hasSize(3);
-    assertThat(campaigns.listCampaigns()).extracting(CampaignState::finished).containsExactly(false, true);
+    assertThat(campaigns.listCampaigns())
+        .extracting(CampaignState::finished)
+        .containsExactly(false, true);
   }
 
   @Test
@@ -194,7 +212,8 @@ class CampaignTest {
     FakeRunner runner = new FakeRunner(_ -> createResult());
     long startMillis = runner.millis();
 
-    CampaignReport report = executeCampaign(createTimedPlan("duration: 50s\n" + BUG_MATRIX, 355), runner, 1);
+    CampaignReport report =
+        executeCampaign(createTimedPlan("duration: 50s\n" + BUG_MATRIX, 355), runner, 1);
 
     assertThat(runner.millis() - startMillis).isEqualTo(300_000);
     assertThat(report.formatText()).contains("bug=none\n  3 valid", "bug=lost-update\n  2 valid");
@@ -204,7 +223,10 @@ class CampaignTest {
   @Test
   void combinationThatTheTimeLimitLeavesOutIsUnknown() throws Exception {
     CampaignReport report =
-        executeCampaign(createTimedPlan("duration: 50s\n" + BUG_MATRIX, 100), new FakeRunner(_ -> createResult()), 1);
+        executeCampaign(
+            createTimedPlan("duration: 50s\n" + BUG_MATRIX, 100),
+            new FakeRunner(_ -> createResult()),
+            1);
 
     assertThat(report.formatText()).contains("bug=lost-update\n  1 not run");
     assertThat(report.decideKind()).isEqualTo(Kind.UNKNOWN);
@@ -212,9 +234,11 @@ class CampaignTest {
 
   @Test
   void timeLimitDoesNotRepeatRefusedTestAllNight() throws Exception {
-    FakeRunner runner = new FakeRunner(_ -> RunResult.createMissing(Kind.BAD_INPUT, "Not installed."));
+    FakeRunner runner =
+        new FakeRunner(_ -> RunResult.createMissing(Kind.BAD_INPUT, "Not installed."));
 
-    assertThat(executeCampaign(createTimedPlan("", 36_000), runner, 1).decideKind()).isEqualTo(Kind.BAD_INPUT);
+    assertThat(executeCampaign(createTimedPlan("", 36_000), runner, 1).decideKind())
+        .isEqualTo(Kind.BAD_INPUT);
     assertThat(runner.getRequests()).hasSize(3);
   }
 
@@ -223,11 +247,18 @@ class CampaignTest {
     CampaignPlan plan = createPlan("recording: {keep-runs: 1}", 1);
 
     for (RunResult result : List.of(createResult(G2_ITEM), createResult(), createResult(G2_ITEM))) {
-      assertThat(executeCampaign(plan, createScriptedRunner(result), 1).decideKind()).isEqualTo(result.kind());
+      assertThat(executeCampaign(plan, createScriptedRunner(result), 1).decideKind())
+          .isEqualTo(result.kind());
     }
 
     assertThat(readFile("index.html"))
-        .containsSubsequence("Runs of all campaigns", "href=\"0003-", "<mark>returned", "<a>0002-", "<a>0001-", "<mark>new");
+        .containsSubsequence(
+            "Runs of all campaigns",
+            "href=\"0003-",
+            "<mark>returned",
+            "<a>0002-",
+            "<a>0001-",
+            "<mark>new");
   }
 
   @Test
@@ -249,7 +280,8 @@ class CampaignTest {
     CampaignPlan plan = createPlan("recording: {keep-runs: 2}", 2);
     FakeRunner first = createScriptedRunner(createResult(G2_ITEM), createResult(Kind.STUCK_FAULT));
     executeCampaign(plan, first, 1);
-    FakeRunner second = createScriptedRunner(createResult(Kind.UNHEALTHY), createResult(Kind.UNKNOWN));
+    FakeRunner second =
+        createScriptedRunner(createResult(Kind.UNHEALTHY), createResult(Kind.UNKNOWN));
     second.markUnhealed(first.getRequests().getLast().directory());
 
     executeCampaign(plan, second, 1);
@@ -261,7 +293,8 @@ class CampaignTest {
   @Test
   void outputHasNoLocalOptionAndNoMarkup() throws Exception {
     FakeRunner runner = new FakeRunner(_ -> createResult(G2_ITEM));
-    CampaignPlan plan = createPlan("name: <b>&\nmatrix: {database.options.program: [hunter2, hunter3]}", 1);
+    CampaignPlan plan =
+        createPlan("name: <b>&\nmatrix: {database.options.program: [hunter2, hunter3]}", 1);
 
     messages.add(executeCampaign(plan, runner, 1).formatText());
 
@@ -273,17 +306,25 @@ class CampaignTest {
       }
     }
     assertThat(messages).noneMatch(text -> text.contains("hunter"));
-    assertThat(readFile("index.html") + readFile("junit.xml")).contains("program=#2").doesNotContain("<b>");
+    assertThat(readFile("index.html") + readFile("junit.xml"))
+        .contains("program=#2")
+        .doesNotContain("<b>");
   }
 
   @Test
   void refusesWhatCannotBeCampaign() throws IOException {
-    assertThatThrownBy(() -> createPlan("database: {leave-running: true}", 1)).hasMessageContaining("leave-running");
-    assertThatThrownBy(() -> createTimedPlan("duration: 1h", 60)).hasMessageContaining("does not fit in --time-limit 60s");
+    assertThatThrownBy(() -> createPlan("database: {leave-running: true}", 1))
+        .hasMessageContaining("leave-running");
+    assertThatThrownBy(() -> createTimedPlan("duration: 1h", 60))
+        .hasMessageContaining("does not fit in --time-limit 60s");
     Path file = Files.writeString(directory.resolve("test.yaml"), "");
-    assertThatThrownBy(() -> CampaignPlan.createPlan(List.of(file, file), new CampaignPlan.Options(Map.of(), 1, null, null)))
+    assertThatThrownBy(
+            () ->
+                CampaignPlan.createPlan(
+                    List.of(file, file), new CampaignPlan.Options(Map.of(), 1, null, null)))
         .hasMessageContaining("both have the test 'test'");
-    assertThatThrownBy(new CampaignDirectory(directory)::lockDirectory).hasMessageContaining("is not empty");
+    assertThatThrownBy(new CampaignDirectory(directory)::lockDirectory)
+        .hasMessageContaining("is not empty");
     try (var _ = campaigns.lockDirectory()) {
       assertThatThrownBy(campaigns::lockDirectory)
           .isInstanceOf(ConfigurationException.class)
@@ -292,7 +333,9 @@ class CampaignTest {
   }
 
   private static RunResult revealBug(RunRequest request) {
-    return request.overrides().containsValue("lost-update") ? createResult(LOST_UPDATE) : createResult();
+    return request.overrides().containsValue("lost-update")
+        ? createResult(LOST_UPDATE)
+        : createResult();
   }
 
   private static FakeRunner createScriptedRunner(RunResult... results) {
@@ -331,14 +374,17 @@ class CampaignTest {
   }
 
   private CampaignPlan createPlan(String text, CampaignPlan.Options options) throws IOException {
-    return CampaignPlan.createPlan(List.of(Files.writeString(directory.resolve("test.yaml"), text)), options);
+    return CampaignPlan.createPlan(
+        List.of(Files.writeString(directory.resolve("test.yaml"), text)), options);
   }
 
   private CampaignPlan createTimedPlan(String text, long limitSeconds) throws IOException {
-    return createPlan(text, new CampaignPlan.Options(Map.of(), 1, Duration.ofSeconds(limitSeconds), null));
+    return createPlan(
+        text, new CampaignPlan.Options(Map.of(), 1, Duration.ofSeconds(limitSeconds), null));
   }
 
-  private CampaignReport executeCampaign(CampaignPlan plan, FakeRunner runner, int jobCount) throws Exception {
+  private CampaignReport executeCampaign(CampaignPlan plan, FakeRunner runner, int jobCount)
+      throws Exception {
     return new Campaign(plan, campaigns, runner, runner, messages::add).executeCampaign(jobCount);
   }
 

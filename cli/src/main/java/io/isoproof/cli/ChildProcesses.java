@@ -44,8 +44,8 @@ final class ChildProcesses {
   }
 
   /**
-   * Executes {@code isoproof ARGUMENTS}, and returns its exit code, or empty if it was killed because
-   * it exceeded {@code timeout} or its run wrote no status.
+   * Executes {@code isoproof ARGUMENTS}, and returns its exit code, or empty if it was killed
+   * because it exceeded {@code timeout} or its run wrote no status.
    *
    * @param startListener gets the process once it has its arguments
    */
@@ -104,7 +104,9 @@ final class ChildProcesses {
         modifiedMillis = newModifiedMillis;
         changeNanos = nowNanos;
       }
-      isHung = nowNanos - startNanos > timeout.toNanos() || nowNanos - changeNanos > STATUS_TIMEOUT.toNanos();
+      isHung =
+          nowNanos - startNanos > timeout.toNanos()
+              || nowNanos - changeNanos > STATUS_TIMEOUT.toNanos();
     }
     if (isHung) {
       killControlProcesses(child);

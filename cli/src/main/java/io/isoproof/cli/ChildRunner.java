@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -77,7 +78,8 @@ final class ChildRunner implements Runner {
     String logHint = "Read " + children.resolveLog().getFileName() + ".";
     if (exitCode.isEmpty()) {
       return result.prependReason(
-          "The run hung or exceeded its timeout, and was killed after %d s. %s".formatted(elapsedSeconds, logHint));
+          "The run hung or exceeded its timeout, and was killed after %d s. %s"
+              .formatted(elapsedSeconds, logHint));
     }
     if (exitCode.getAsInt() == ExitCode.BAD_INPUT && result.kind() != RunOutcome.Kind.BAD_INPUT) {
       String reason = "The run ended with exit code 254. " + logHint;
@@ -168,7 +170,9 @@ final class ChildRunner implements Runner {
   private static boolean healRun(
       RunFiles files, ChildProcesses children, Map<String, String> overrides)
       throws IOException, InterruptedException {
-    List<String> arguments = createArguments("heal", overrides);
+    Map<String, String> localOptions = new LinkedHashMap<>(overrides);
+    localOptions.keySet().removeIf(key -> !key.matches(HealCommand.LOCAL_OPTION_KEY));
+    List<String> arguments = createArguments("heal", localOptions);
     arguments.add(files.directory().toString());
     int exitCode =
         lacksVerdict(files) ? executeCommand(files, children, arguments) : ExitCode.INTERNAL_ERROR;

@@ -40,6 +40,9 @@ import picocli.CommandLine.Parameters;
       "  isoproof heal /var/lib/isoproof"
     })
 final class HealCommand implements Callable<Integer> {
+  /** Matches the keys whose values can hold local options. */
+  static final String LOCAL_OPTION_KEY = "database(\\.options(\\..+)?)?";
+
   /** The other timeouts are part of the test that the history records. */
   private static final String CHECK_TIMEOUT_KEY = "timeouts.check";
 
@@ -120,7 +123,7 @@ final class HealCommand implements Callable<Integer> {
   private void warnOfIgnoredOverrides() {
     overrides.keySet().stream()
         .filter(key -> !key.equals(CHECK_TIMEOUT_KEY))
-        .filter(key -> !key.matches("database(\\.options(\\..+)?)?"))
+        .filter(key -> !key.matches(LOCAL_OPTION_KEY))
         .forEach(
             key ->
                 System.err.printf(

@@ -31,6 +31,7 @@ public final class Main {
           RunCommand.class,
           CampaignCommand.class,
           CompareCommand.class,
+          ShrinkCommand.class,
           CheckCommand.class,
           VerifyCommand.class,
           ReportCommand.class,

@@ -68,7 +68,8 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"agent", "campaign", "checker", "coordinator", "recorder", "report", "run"})
+  @ValueSource(
+      strings = {"agent", "campaign", "checker", "coordinator", "recorder", "report", "run"})
   void moduleHasNoPackageCycle(String module) {
     slices()
         .matching("io.isoproof.(**)")

@@ -41,7 +41,8 @@ class CampaignCommandTest {
     try (IsoproofProcess campaign = startCampaign("--jobs=1")) {
       awaitWorkload(2);
       campaign.getProcess().destroyForcibly();
-      IsoproofProcess.waitUntil("no process is left", () -> TestRun.listMarkedProcesses(resolveCampaigns()).isEmpty());
+      IsoproofProcess.waitUntil(
+          "no process is left", () -> TestRun.listMarkedProcesses(resolveCampaigns()).isEmpty());
     }
     assertThat(JunitXml.hasProblem(resolveCampaigns().resolve("junit.xml"))).isTrue();
 
@@ -54,7 +55,9 @@ class CampaignCommandTest {
 
     assertThat(result.exitCode()).as(result.standardError()).isEqualTo(1);
     assertThat(result.standardError()).contains("resuming", "002-test-none: interrupted");
-    assertThat(result.standardOutput()).contains("bug=lost-update\n  1 invalid: ").doesNotContain("not run");
+    assertThat(result.standardOutput())
+        .contains("bug=lost-update\n  1 invalid: ")
+        .doesNotContain("not run");
     assertThat(listRuns()).extracting(CampaignRun::superseded).containsExactly(false, true, false);
     assertThat(listRuns().get(2).seed()).isEqualTo(listRuns().get(1).seed());
     Path invalidRun = resolveRun(1).directory();
@@ -64,15 +67,22 @@ class CampaignCommandTest {
   }
 
   @Test
+  @ExtendedTest
   void runWhoseProcessesDieIsHealed() throws Exception {
-    writeTestFile(LONG_TEST.replace("faults: none", "faults: {schedule: [{at: 1s, duration: 50m, kind: pause}]}"));
+    writeTestFile(
+        LONG_TEST.replace(
+            "faults: none", "faults: {schedule: [{at: 1s, duration: 50m, kind: pause}]}"));
     Result result;
     try (IsoproofProcess campaign = startCampaign()) {
       RunFiles run = awaitWorkload(1);
-      IsoproofProcess.waitUntil("the node is paused", () -> !run.readStatus().orElseThrow().faults().isEmpty());
+      IsoproofProcess.waitUntil(
+          "the node is paused", () -> !run.readStatus().orElseThrow().faults().isEmpty());
       List<ProcessHandle> processes =
           TestRun.listMarkedProcesses(resolveCampaigns()).stream()
-              .filter(process -> TestRun.readProcessFile(process, "cmdline").matches(".*Main (child|coordinator) .*"))
+              .filter(
+                  process ->
+                      TestRun.readProcessFile(process, "cmdline")
+                          .matches(".*Main (child|coordinator) .*"))
               .toList();
       TestRun.sendSignal("STOP", processes);
       TestRun.sendSignal("KILL", processes);
@@ -80,12 +90,15 @@ class CampaignCommandTest {
     }
 
     assertThat(result.exitCode()).as(result.standardError()).isEqualTo(2);
-    assertThat(result.standardOutput()).contains("1 unknown: The run's process failed with exit code 137.");
+    assertThat(result.standardOutput())
+        .contains("1 unknown: The run's process failed with exit code 137.");
     assertThat(resolveRun(1).needsHeal()).isFalse();
-    IsoproofProcess.waitUntil("no process is left", () -> TestRun.listMarkedProcesses(resolveCampaigns()).isEmpty());
+    IsoproofProcess.waitUntil(
+        "no process is left", () -> TestRun.listMarkedProcesses(resolveCampaigns()).isEmpty());
   }
 
   @Test
+  @ExtendedTest
   void runThatExceedsItsTimeoutIsKilledAndTheNextStarts() throws Exception {
     writeTestFile(LONG_TEST);
     Result result;
@@ -95,16 +108,20 @@ class CampaignCommandTest {
 
     assertThat(result.exitCode()).as(result.standardError()).isEqualTo(2);
     assertThat(result.standardOutput()).contains("2 unknown: The run hung or exceeded its timeout");
-    IsoproofProcess.waitUntil("no process is left", () -> TestRun.listMarkedProcesses(resolveCampaigns()).isEmpty());
+    IsoproofProcess.waitUntil(
+        "no process is left", () -> TestRun.listMarkedProcesses(resolveCampaigns()).isEmpty());
   }
 
   @Test
+  @ExtendedTest
   void fleetServesRunsInTurnAndTheirHistoriesAreFetched() throws Exception {
     Result result;
     try (LoopbackFleet fleet = new LoopbackFleet(directory)) {
       fleet.startAgent(1, "node,recorder,worker,checker", Map.of());
       writeTestFile(LONG_TEST + fleet.formatFleetSection());
-      try (IsoproofProcess campaign = startCampaign("--seeds=2", "--jobs=2", "--set=database.options.bug=lost-update")) {
+      try (IsoproofProcess campaign =
+          startCampaign("--seeds=2", "--jobs=2", "--set=database.options.bug=lost-update")) {
+        awaitWorkload(2);
         result = campaign.awaitResult();
       }
     }
@@ -119,14 +136,17 @@ class CampaignCommandTest {
   @Test
   void mistakeInTheLastCombinationStartsNoRunAndLeavesNoPassingSuite() throws Exception {
     new CampaignDirectory(resolveCampaigns()).lockDirectory().close();
-    Path suite = Files.writeString(resolveCampaigns().resolve("junit.xml"), "<testsuite name=\"isoproof.campaign\"/>");
+    Path suite =
+        Files.writeString(
+            resolveCampaigns().resolve("junit.xml"), "<testsuite name=\"isoproof.campaign\"/>");
     writeTestFile("matrix:\n  database.options.bug:\n    - none\n    - typo\n");
 
     Result campaign = IsoproofProcess.runCommand(directory, "campaign", "test.yaml");
     Result run = IsoproofProcess.runCommand(directory, "run", "test.yaml");
 
     assertThat(List.of(campaign.exitCode(), run.exitCode())).containsOnly(254);
-    assertThat(campaign.standardError()).contains("test.yaml:4: database.options.bug: unknown value 'typo'");
+    assertThat(campaign.standardError())
+        .contains("test.yaml:4: database.options.bug: unknown value 'typo'");
     assertThat(run.standardError()).contains("Run them with 'isoproof campaign'");
     assertThat(JunitXml.hasProblem(suite)).isTrue();
     assertThat(listRuns()).isEmpty();
@@ -135,15 +155,20 @@ class CampaignCommandTest {
   @Test
   void everyCombinationOfTheExamplesIsValid() throws Exception {
     ProcessBuilder builder =
-        IsoproofProcess.createBuilder("campaign", "--dry-run", IsoproofProcess.HOME.resolve("examples/postgresql-matrix.yaml"));
-    DurableFiles.listDirectory(IsoproofProcess.HOME.resolve("examples/hunt")).forEach(file -> builder.command().add(file.toString()));
+        IsoproofProcess.createBuilder(
+            "campaign",
+            "--dry-run",
+            IsoproofProcess.HOME.resolve("examples/postgresql-matrix.yaml"));
+    DurableFiles.listDirectory(IsoproofProcess.HOME.resolve("examples/hunt"))
+        .forEach(file -> builder.command().add(file.toString()));
     builder.environment().put("MYSQL_PASSWORD", "unused");
 
     try (IsoproofProcess campaign = IsoproofProcess.startProcess(directory, builder)) {
       Result result = campaign.awaitResult();
 
       assertThat(result.exitCode()).as(result.standardError()).isZero();
-      assertThat(result.standardOutput()).contains("postgresql-matrix: version=12.3, isolation=serializable\n", "galera: ");
+      assertThat(result.standardOutput())
+          .contains("postgresql-matrix: version=12.3, isolation=serializable\n", "galera: ");
     }
     assertThat(resolveCampaigns()).doesNotExist();
   }
@@ -163,16 +188,21 @@ class CampaignCommandTest {
   }
 
   private List<CampaignRun> listRuns() throws IOException {
-    return new CampaignDirectory(resolveCampaigns()).listCampaigns().stream().flatMap(campaign -> campaign.runs().stream()).toList();
+    return new CampaignDirectory(resolveCampaigns())
+        .listCampaigns().stream().flatMap(campaign -> campaign.runs().stream()).toList();
   }
 
   private RunFiles resolveRun(int number) throws IOException {
-    String campaignName = new CampaignDirectory(resolveCampaigns()).listCampaigns().getLast().name();
-    return new RunFiles(resolveCampaigns().resolve(campaignName).resolve(listRuns().get(number - 1).name()));
+    String campaignName =
+        new CampaignDirectory(resolveCampaigns()).listCampaigns().getLast().name();
+    return new RunFiles(
+        resolveCampaigns().resolve(campaignName).resolve(listRuns().get(number - 1).name()));
   }
 
   private RunFiles awaitWorkload(int number) throws Exception {
-    IsoproofProcess.waitUntil("run " + number + " has a workload", () -> listRuns().size() >= number && resolveRun(number).hasStartedWorkload());
+    IsoproofProcess.waitUntil(
+        "run " + number + " has a workload",
+        () -> listRuns().size() >= number && resolveRun(number).hasStartedWorkload());
     return resolveRun(number);
   }
 }

@@ -59,7 +59,8 @@ final class LoopbackFleet implements AutoCloseable {
 
   /** Returns the line of a test file that uses the agents that have been started. */
   String formatFleetSection() {
-    return "fleet: {coordinators: %s, agents: %d, join-timeout: 3m}".formatted(coordinators, agentNumbers.size());
+    return "fleet: {coordinators: %s, agents: %d, join-timeout: 3m}"
+        .formatted(coordinators, agentNumbers.size());
   }
 
   /** Starts a run on the agents that have been started, with the YAML {@code databaseSection}. */

@@ -10,6 +10,7 @@ import io.isoproof.run.schedule.ScheduledFault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -107,6 +108,43 @@ class TestFileFormatterTest {
         .containsEntry("server-arguments", "--fsync=off");
     assertThat(completed.configuration().generateSchedule())
         .isEqualTo(original.configuration().generateSchedule());
+  }
+
+  @Test
+  void rerunInAnotherDirectoryHasTheSameSecretsCommandsAndFleet() throws IOException {
+    Files.writeString(directory.resolve("secret"), "hunter2");
+    TestFile original =
+        parseTest(
+            """
+            fail-fast: true
+            fleet: {coordinators: ['[::1]:7000'], credentials: ., agents: 4, join-timeout: 9s}
+            recording: {recorders: 3}
+            database:
+              plugin: postgresql
+              options:
+                password: {file: secret}
+                connection-parameters: sslrootcert=${TEST_DIRECTORY}/ca.pem
+            """);
+
+    String text =
+        TestFileFormatter.formatRerun(
+            original.configuration(),
+            0,
+            original.localSettings(),
+            new TestFileFormatter.Extent(Duration.ofSeconds(7), 2, List.of("hot"), List.of()));
+
+    Path file = Files.createDirectory(directory.resolve("other")).resolve("test.yaml");
+    TestFile copy = new TestFileParser().parseTestFile(Files.writeString(file, text));
+    assertThat(text).doesNotContain("hunter2");
+    assertThat(copy.localSettings())
+        .usingRecursiveComparison()
+        .ignoringFields("optionSource")
+        .isEqualTo(original.localSettings());
+    assertThat(copy.configuration().recording()).isEqualTo(original.configuration().recording());
+    assertThat(copy.configuration().failFast()).isFalse();
+    assertThat(copy.configuration().duration()).hasSeconds(7);
+    assertThat(copy.configuration().database().nodeCount()).isEqualTo(2);
+    assertThat(copy.configuration().workload().options().shapes()).hasSize(1);
   }
 
   private static String formatTest(TestFile test, int clusterIndex, Map<String, String> options) {

@@ -28,7 +28,10 @@ record Reductions(ShrinkTarget target) {
   List<TestVariant> listStartingVariants() {
     TestVariant original = target.original();
     List<TestVariant> faultFreeVariants =
-        Stream.iterate(2 * MARGIN_MILLIS, millis -> millis < 3 * original.durationMillis(), millis -> 3 * millis)
+        Stream.iterate(
+                2 * MARGIN_MILLIS,
+                millis -> millis < 3 * original.durationMillis(),
+                millis -> 3 * millis)
             .map(original::removeFaults)
             .toList();
     List<TestVariant> variants = new ArrayList<>();
@@ -38,9 +41,17 @@ record Reductions(ShrinkTarget target) {
     variants.addAll(listSingleFaultVariants());
     for (int index : target.faultIndexes().stream().limit(1).toList()) {
       ScheduledFault fault = original.faults().get(index);
-      int endIndex = (int) original.faults().stream().filter(other -> other.startMillis() < fault.startMillis() + fault.durationMillis()).count();
+      int endIndex =
+          (int)
+              original.faults().stream()
+                  .filter(
+                      other -> other.startMillis() < fault.startMillis() + fault.durationMillis())
+                  .count();
       for (int count = 2; count < 2 * endIndex; count *= 2) {
-        variants.add(original.compactFaults(original.faults().subList(Math.min(index, Math.max(0, endIndex - count)), endIndex), MARGIN_MILLIS));
+        variants.add(
+            original.compactFaults(
+                original.faults().subList(Math.min(index, Math.max(0, endIndex - count)), endIndex),
+                MARGIN_MILLIS));
       }
     }
     variants.add(original);
@@ -57,7 +68,8 @@ record Reductions(ShrinkTarget target) {
       if (seenFaults.add(specification.withTargets(specification.selector(), List.of()))) {
         faults.add(fault);
       }
-      FaultSpecification onPrimaries = specification.withTargets(TargetSelector.PRIMARIES, List.of());
+      FaultSpecification onPrimaries =
+          specification.withTargets(TargetSelector.PRIMARIES, List.of());
       if (specification.role() == TargetRole.DATABASE
           && !specification.targets().isEmpty()
           && specification.targets().size() < target.original().nodeCount()
@@ -65,7 +77,10 @@ record Reductions(ShrinkTarget target) {
         faults.add(TestVariant.withSpecification(fault, onPrimaries));
       }
     }
-    return faults.stream().limit(MAX_SINGLE_FAULT_COUNT).map(fault -> target.original().compactFaults(List.of(fault), MARGIN_MILLIS)).toList();
+    return faults.stream()
+        .limit(MAX_SINGLE_FAULT_COUNT)
+        .map(fault -> target.original().compactFaults(List.of(fault), MARGIN_MILLIS))
+        .toList();
   }
 
   /** Returns the variants that are one step smaller than {@code variant}. */
@@ -95,7 +110,8 @@ record Reductions(ShrinkTarget target) {
   private static List<TestVariant> listFaultSubsets(TestVariant variant) {
     List<TestVariant> variants = new ArrayList<>();
     int faultCount = variant.faults().size();
-    for (int partCount : faultCount < 2 ? List.<Integer>of() : List.of(2, Math.min(4, faultCount))) {
+    for (int partCount :
+        faultCount < 2 ? List.<Integer>of() : List.of(2, Math.min(4, faultCount))) {
       for (int part = 0; part < partCount; part++) {
         List<ScheduledFault> faults = new ArrayList<>(variant.faults());
         faults.subList(part * faultCount / partCount, (part + 1) * faultCount / partCount).clear();
@@ -107,7 +123,9 @@ record Reductions(ShrinkTarget target) {
 
   private static Stream<TestVariant> listShorterVariants(TestVariant variant) {
     if (variant.faults().isEmpty()) {
-      return Stream.of(variant.removeFaults(Math.max(MIN_MARGIN_MILLIS, Math.ceilDiv(variant.durationMillis(), 2000) * 1000)));
+      return Stream.of(
+          variant.removeFaults(
+              Math.max(MIN_MARGIN_MILLIS, Math.ceilDiv(variant.durationMillis(), 2000) * 1000)));
     }
     List<ScheduledFault> halvedFaults =
         variant.faults().stream()
@@ -115,10 +133,13 @@ record Reductions(ShrinkTarget target) {
                 fault ->
                     new ScheduledFault(
                         fault.startMillis(),
-                        Math.max(Math.min(MIN_FAULT_MILLIS, fault.durationMillis()), fault.durationMillis() / 2),
+                        Math.max(
+                            Math.min(MIN_FAULT_MILLIS, fault.durationMillis()),
+                            fault.durationMillis() / 2),
                         fault.specification(),
                         fault.skippable()))
             .toList();
-    return Stream.of(variant.faults(), halvedFaults).map(faults -> variant.compactFaults(faults, MIN_MARGIN_MILLIS));
+    return Stream.of(variant.faults(), halvedFaults)
+        .map(faults -> variant.compactFaults(faults, MIN_MARGIN_MILLIS));
   }
 }

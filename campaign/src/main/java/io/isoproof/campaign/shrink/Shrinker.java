@@ -1,6 +1,7 @@
 package io.isoproof.campaign.shrink;
 
 import io.isoproof.campaign.run.Runner;
+import io.isoproof.run.config.TestFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,8 +23,14 @@ public final class Shrinker {
   /** After a starting variant that only some runs show it in, this many more are tried. */
   private static final int MAX_ALTERNATIVE_COUNT = 2;
 
-  /** {@code directory} gets the result, test.yaml, and the runs. */
-  public record Options(Path directory, Duration timeLimit, int jobCount) {
+  /**
+   * The settings of a search.
+   *
+   * @param directory gets the result, test.yaml, and the runs
+   * @param validator throws a ConfigurationException for a test that its plugin refuses
+   */
+  public record Options(
+      Path directory, Duration timeLimit, int jobCount, Consumer<TestFile> validator) {
     public Path resolveTestFile() {
       return directory.resolve("test.yaml");
     }
@@ -41,7 +48,13 @@ public final class Shrinker {
 
   private boolean hasSkippedVariant;
 
-  public Shrinker(ShrinkTarget target, VariantWriter writer, Runner runner, Options options, InstantSource clock, Consumer<String> progressSink) {
+  public Shrinker(
+      ShrinkTarget target,
+      VariantWriter writer,
+      Runner runner,
+      Options options,
+      InstantSource clock,
+      Consumer<String> progressSink) {
     this.target = target;
     this.writer = writer;
     this.options = options;
@@ -51,6 +64,7 @@ public final class Shrinker {
 
   /** Writes the smallest variant's test file, or returns empty if no run showed the anomaly. */
   public Optional<Trial> shrinkTest() throws IOException, InterruptedException {
+    trials.discardTrial(trials.createTrial(target.original())); // Reports a lost jar, for example.
     findStartingVariant();
     if (acceptedTrials.isEmpty()) {
       return Optional.empty();
@@ -85,9 +99,7 @@ public final class Shrinker {
       alternativeCount += bestHitCount > 0 ? 1 : 0;
       if (tryVariant(variant, bestHitCount + 1)) {
         bestHitCount = acceptedTrials.getLast().getHitCount();
-        while (acceptedTrials.size() > 1) {
-          trials.deleteExample(acceptedTrials.removeFirst());
-        }
+        acceptedTrials.subList(0, acceptedTrials.size() - 1).clear();
       }
     }
   }
@@ -107,13 +119,17 @@ public final class Shrinker {
     return triedVariants.stream()
         .anyMatch(
             tried ->
-                (variant.nodeCount() != current.nodeCount() && tried.nodeCount() == variant.nodeCount())
-                    || (!variant.shapes().equals(current.shapes()) && tried.shapes().equals(variant.shapes())));
+                (variant.nodeCount() != current.nodeCount()
+                        && tried.nodeCount() == variant.nodeCount())
+                    || (!variant.shapes().equals(current.shapes())
+                        && tried.shapes().equals(variant.shapes())));
   }
 
   /** Accepts {@code variant} if enough of its runs show the anomaly. */
-  private boolean tryVariant(TestVariant variant, int requiredHitCount) throws IOException, InterruptedException {
-    Optional<Trial> trial = triedVariants.contains(variant) ? Optional.empty() : trials.createTrial(variant);
+  private boolean tryVariant(TestVariant variant, int requiredHitCount)
+      throws IOException, InterruptedException {
+    Optional<Trial> trial =
+        triedVariants.contains(variant) ? Optional.empty() : trials.tryCreateTrial(variant);
     if (trial.isEmpty()) {
       return false;
     }
@@ -127,6 +143,9 @@ public final class Shrinker {
     if (trials.runBatch(trial.get(), requiredHitCount) < requiredHitCount) {
       trials.deleteExample(trial.get());
       return false;
+    }
+    if (!acceptedTrials.isEmpty()) {
+      trials.deleteExample(acceptedTrials.getLast()); // It has the data of all nodes.
     }
     acceptedTrials.add(trial.get());
     writeResult(trial.get());
@@ -145,12 +164,16 @@ public final class Shrinker {
         return trial;
       }
     }
-    return confirmedTrials.stream().max(Comparator.comparingDouble(Trial::computeShare)).orElseThrow();
+    return confirmedTrials.stream()
+        .max(Comparator.comparingDouble(Trial::computeShare))
+        .orElseThrow();
   }
 
   private void writeResult(Trial trial) throws IOException {
     TrialRunner.writeTestFile(
         options.resolveTestFile(),
-        "# Showed %s %s.\n%s".formatted(target.type(), trial.formatShare(), writer.formatTestFile(trial.getVariant())));
+        "# Showed %s %s.\n%s"
+            .formatted(
+                target.type(), trial.formatShare(), writer.formatTestFile(trial.getVariant())));
   }
 }

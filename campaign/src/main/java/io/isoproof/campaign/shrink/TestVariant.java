@@ -15,7 +15,8 @@ import java.util.List;
  * @param faults in the order of their starts
  * @param shapes the names of the workload's shapes
  */
-public record TestVariant(List<ScheduledFault> faults, long durationMillis, int nodeCount, List<String> shapes) {
+public record TestVariant(
+    List<ScheduledFault> faults, long durationMillis, int nodeCount, List<String> shapes) {
 
   /**
    * Returns the variant with {@code newFaults}, in which at most {@code marginMillis} without a
@@ -36,11 +37,13 @@ public record TestVariant(List<ScheduledFault> faults, long durationMillis, int 
               fault.skippable() && !movedFaults.isEmpty()));
     }
     long wholeSeconds = Math.ceilDiv(endMillis - removedMillis + marginMillis, 1000);
-    return new TestVariant(movedFaults, Math.min(durationMillis, wholeSeconds * 1000), nodeCount, shapes);
+    return new TestVariant(
+        movedFaults, Math.min(durationMillis, wholeSeconds * 1000), nodeCount, shapes);
   }
 
   TestVariant removeFaults(long newDurationMillis) {
-    return new TestVariant(List.of(), Math.min(durationMillis, newDurationMillis), nodeCount, shapes);
+    return new TestVariant(
+        List.of(), Math.min(durationMillis, newDurationMillis), nodeCount, shapes);
   }
 
   TestVariant withShape(String name) {
@@ -58,7 +61,9 @@ public record TestVariant(List<ScheduledFault> faults, long durationMillis, int 
             .limit(newCount)
             .toList();
     return new TestVariant(
-        faults.stream().map(fault -> withSpecification(fault, renameTargets(fault.specification(), keptNames))).toList(),
+        faults.stream()
+            .map(fault -> withSpecification(fault, renameTargets(fault.specification(), keptNames)))
+            .toList(),
         durationMillis,
         newCount,
         shapes);
@@ -76,21 +81,29 @@ public record TestVariant(List<ScheduledFault> faults, long durationMillis, int 
       return fault.withTargets(TargetSelector.ALL, List.of());
     }
     if (targetCount > 1 && !fault.dividesTargets()) {
-      return fault.withTargets(2 * targetCount > nodeCount ? TargetSelector.MAJORITY : TargetSelector.MINORITY, List.of());
+      return fault.withTargets(
+          2 * targetCount > nodeCount ? TargetSelector.MAJORITY : TargetSelector.MINORITY,
+          List.of());
     }
-    List<String> names = fault.targets().stream().filter(keptNames::contains).map(name -> "n" + (keptNames.indexOf(name) + 1)).toList();
+    List<String> names =
+        fault.targets().stream()
+            .filter(keptNames::contains)
+            .map(name -> "n" + (keptNames.indexOf(name) + 1))
+            .toList();
     return fault.withTargets(names.isEmpty() ? TargetSelector.ONE : TargetSelector.NAMED, names);
   }
 
   static ScheduledFault withSpecification(ScheduledFault fault, FaultSpecification specification) {
-    return new ScheduledFault(fault.startMillis(), fault.durationMillis(), specification, fault.skippable());
+    return new ScheduledFault(
+        fault.startMillis(), fault.durationMillis(), specification, fault.skippable());
   }
 
   /** Returns a text such as {@code 1 fault (crash), 3 nodes, shape hot, 12s}. */
   public String formatSummary() {
     return String.join(
         ", ",
-        Formats.formatAmount(faults.size(), "fault") + (faults.size() == 1 ? " (" + faults.getFirst().specification().kind() + ")" : ""),
+        Formats.formatAmount(faults.size(), "fault")
+            + (faults.size() == 1 ? " (" + faults.getFirst().specification().kind() + ")" : ""),
         Formats.formatAmount(nodeCount, "node"),
         shapes.size() == 1 ? "shape " + shapes.getFirst() : shapes.size() + " shapes",
         Quantities.formatMillis(durationMillis));

@@ -43,6 +43,10 @@ public final class Trial {
     return hitCount / (double) Math.max(1, runCount);
   }
 
+  void clearExample() {
+    example = null;
+  }
+
   Path getFile() {
     return file;
   }

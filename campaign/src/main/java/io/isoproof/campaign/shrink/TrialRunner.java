@@ -5,6 +5,7 @@ import io.isoproof.campaign.run.RunRequest;
 import io.isoproof.campaign.run.RunResult;
 import io.isoproof.campaign.run.Runner;
 import io.isoproof.run.config.ConfigurationException;
+import io.isoproof.run.config.TestFile;
 import io.isoproof.run.config.TestFileParser;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,7 +32,13 @@ final class TrialRunner {
   private long overheadMillis;
   private int trialCount;
 
-  TrialRunner(ShrinkTarget target, VariantWriter writer, Runner runner, Shrinker.Options options, InstantSource clock, Consumer<String> progressSink) {
+  TrialRunner(
+      ShrinkTarget target,
+      VariantWriter writer,
+      Runner runner,
+      Shrinker.Options options,
+      InstantSource clock,
+      Consumer<String> progressSink) {
     this.target = target;
     this.writer = writer;
     this.runner = runner;
@@ -42,16 +49,31 @@ final class TrialRunner {
     overheadMillis = target.overheadMillis();
   }
 
-  /** Writes the test file of {@code variant}, and returns empty if a run would refuse it. */
-  Optional<Trial> createTrial(TestVariant variant) throws IOException {
-    Path file = options.directory().resolve("trials").resolve("%02d.yaml".formatted(trialCount + 1));
+  /**
+   * Writes the test file of {@code variant}.
+   *
+   * @throws ConfigurationException if a run would refuse it
+   */
+  Trial createTrial(TestVariant variant) throws IOException {
+    Path file =
+        options.directory().resolve("trials").resolve("%02d.yaml".formatted(trialCount + 1));
     writeTestFile(file, writer.formatTestFile(variant));
     try {
-      Trial trial = new Trial(variant, file, new TestFileParser().parseTestFile(file));
+      TestFile test = new TestFileParser().parseTestFile(file);
+      options.validator().accept(test);
       trialCount++;
-      return Optional.of(trial);
+      return new Trial(variant, file, test);
+    } catch (ConfigurationException e) {
+      Files.delete(file);
+      throw e;
+    }
+  }
+
+  /** As {@link #createTrial}, but empty for a variant such as a partition of one node. */
+  Optional<Trial> tryCreateTrial(TestVariant variant) throws IOException {
+    try {
+      return Optional.of(createTrial(variant));
     } catch (ConfigurationException _) {
-      Files.delete(file); // Such as a partition of one node.
       return Optional.empty();
     }
   }
@@ -64,7 +86,9 @@ final class TrialRunner {
 
   /** A test file can have local options, so only its owner may read it. */
   static void writeTestFile(Path file, String text) throws IOException {
-    Path temporaryFile = Files.createTempFile(Files.createDirectories(file.toAbsolutePath().getParent()), ".", ".yaml");
+    Path temporaryFile =
+        Files.createTempFile(
+            Files.createDirectories(file.toAbsolutePath().getParent()), ".", ".yaml");
     Files.move(Files.writeString(temporaryFile, text), file, StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -76,7 +100,8 @@ final class TrialRunner {
 
   private boolean hasTimeForRuns(Trial trial, int runCount) {
     return !runner.isStopped()
-        && clock.millis() + runCount * (trial.getVariant().durationMillis() + overheadMillis) <= deadlineMillis;
+        && clock.millis() + runCount * (trial.getVariant().durationMillis() + overheadMillis)
+            <= deadlineMillis;
   }
 
   /**
@@ -84,7 +109,9 @@ final class TrialRunner {
    * reach {@code requiredHitCount}, or if the time is up.
    */
   int runBatch(Trial trial, int requiredHitCount) throws IOException, InterruptedException {
-    progressSink.accept("trying %s: %s".formatted(trial.getFile().getFileName(), trial.getVariant().formatSummary()));
+    progressSink.accept(
+        "trying %s: %s"
+            .formatted(trial.getFile().getFileName(), trial.getVariant().formatSummary()));
     int earlierHitCount = trial.getHitCount();
     int missCount = 0;
     Map<Path, Long> startMillisByRun = new HashMap<>();
@@ -102,7 +129,8 @@ final class TrialRunner {
           break;
         } else {
           RunPool.Completion completion = pool.awaitCompletion();
-          long startMillis = startMillisByRun.getOrDefault(completion.request().directory(), clock.millis());
+          long startMillis =
+              startMillisByRun.getOrDefault(completion.request().directory(), clock.millis());
           missCount += completeRun(trial, completion, clock.millis() - startMillis) ? 0 : 1;
         }
       }
@@ -114,18 +142,21 @@ final class TrialRunner {
   void deleteExample(Trial trial) throws IOException {
     if (trial.findExample().isPresent()) {
       deleteRun(trial.findExample().get());
+      trial.clearExample();
     }
   }
 
   /** Returns whether the run showed the anomaly. One that failed otherwise stays for its logs. */
-  private boolean completeRun(Trial trial, RunPool.Completion completion, long wallMillis) throws IOException {
+  private boolean completeRun(Trial trial, RunPool.Completion completion, long wallMillis)
+      throws IOException {
     RunResult result = completion.result();
     Path directory = completion.request().directory();
     boolean isHit = result.hasAnomaly(target.type());
     if (isHit) {
       overheadMillis = Math.max(0, wallMillis - trial.getVariant().durationMillis());
     }
-    boolean isExample = !(result.interrupted() && runner.isStopped()) && trial.addRun(directory, isHit);
+    boolean isExample =
+        !(result.interrupted() && runner.isStopped()) && trial.addRun(directory, isHit);
     if (!isHit && !result.hasVerdict() && !runner.isStopped()) {
       progressSink.accept("  %s has no verdict: %s".formatted(directory, result.reason()));
     } else if (!isExample) {
@@ -142,6 +173,11 @@ final class TrialRunner {
 
   private static RunRequest createRequest(Trial trial) {
     return new RunRequest(
-        trial.resolveNextRun(), trial.getFile(), Map.of(), trial.getTest(), trial.getTest().configuration().seed(), "");
+        trial.resolveNextRun(),
+        trial.getFile(),
+        Map.of(),
+        trial.getTest(),
+        trial.getTest().configuration().seed(),
+        "");
   }
 }

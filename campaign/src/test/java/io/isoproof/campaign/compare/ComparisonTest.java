@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ComparisonTest {
-  private static final String MATRIX = "matrix: {database.options.settings: [old, new], database.nodes: [3, 5]}";
+  private static final String MATRIX =
+      "matrix: {database.options.settings: [old, new], database.nodes: [3, 5]}";
 
   @TempDir private Path directory;
 
@@ -50,16 +51,24 @@ class ComparisonTest {
   @Test
   void selectionsPairTheOtherKeysOfOneCampaign() throws Exception {
     Path campaign =
-        executeCampaign(MATRIX, request -> request.label().equals("settings=new, database.nodes=5") ? createResult(G2_ITEM) : createResult());
+        executeCampaign(
+            MATRIX,
+            request ->
+                request.label().equals("settings=new, database.nodes=5")
+                    ? createResult(G2_ITEM)
+                    : createResult());
     ComparisonInput oldTests = ComparisonInput.readInput(campaign, Map.of("settings", "old"));
-    ComparisonInput newTests = ComparisonInput.readInput(campaign.getParent(), Map.of("database.options.settings", "new"));
+    ComparisonInput newTests =
+        ComparisonInput.readInput(campaign.getParent(), Map.of("database.options.settings", "new"));
 
     assertThat(new Comparison(oldTests, newTests).formatText())
         .contains(
             "test: database.nodes=3\n  outcome         2 valid -> 2 valid\n  rate",
             "test: database.nodes=5\n  outcome         2 valid -> 2 invalid\n  new ");
-    assertThat(new Comparison(newTests, oldTests).decideKind()).isEqualTo(Comparison.Kind.NO_NEW_ANOMALY);
-    assertThatThrownBy(() -> ComparisonInput.readInput(campaign, Map.of("settings", "other"))).hasMessageContaining("no test in");
+    assertThat(new Comparison(newTests, oldTests).decideKind())
+        .isEqualTo(Comparison.Kind.NO_NEW_ANOMALY);
+    assertThatThrownBy(() -> ComparisonInput.readInput(campaign, Map.of("settings", "other")))
+        .hasMessageContaining("no test in");
   }
 
   @Test
@@ -67,11 +76,18 @@ class ComparisonTest {
     Path before = executeCampaign("matrix: {database.nodes: [3, 5]}", _ -> createResult());
     String matrix = "matrix: {database.nodes: [3, 7]}";
 
-    Comparison comparison = compareDirectories(before, executeCampaign(matrix, _ -> createResult()));
+    Comparison comparison =
+        compareDirectories(before, executeCampaign(matrix, _ -> createResult()));
 
     assertThat(comparison.decideKind().getExitCode()).isEqualTo(2);
-    assertThat(comparison.formatText()).contains("nodes=7\n  not comparable  tested only after", "nodes=5\n  not comparable  tested only before");
-    assertThat(compareDirectories(before, executeCampaign(matrix, _ -> createResult(G1A))).decideKind()).isEqualTo(Comparison.Kind.NEW_ANOMALY);
+    assertThat(comparison.formatText())
+        .contains(
+            "nodes=7\n  not comparable  tested only after",
+            "nodes=5\n  not comparable  tested only before");
+    assertThat(
+            compareDirectories(before, executeCampaign(matrix, _ -> createResult(G1A)))
+                .decideKind())
+        .isEqualTo(Comparison.Kind.NEW_ANOMALY);
   }
 
   @Test
@@ -84,7 +100,9 @@ class ComparisonTest {
     Comparison comparison = compareResults(before, after);
 
     assertThat(comparison.decideKind()).isEqualTo(Comparison.Kind.NOT_COMPARABLE);
-    assertThat(comparison.formatText()).contains("not comparable  consistency-models: snapshot-isolation -> serializable").doesNotContain("new");
+    assertThat(comparison.formatText())
+        .contains("not comparable  consistency-models: snapshot-isolation -> serializable")
+        .doesNotContain("new");
   }
 
   @Test
@@ -92,17 +110,22 @@ class ComparisonTest {
     Comparison vanished = compareResults(createResult(G1A), createResult(Kind.UNKNOWN));
     assertThat(vanished.decideKind()).isEqualTo(Comparison.Kind.NOT_COMPARABLE);
     assertThat(vanished.formatText()).doesNotContain("vanished");
-    assertThat(compareResults(createResult(Kind.UNKNOWN), createResult(G1A)).decideKind()).isEqualTo(Comparison.Kind.NOT_COMPARABLE);
-    assertThat(compareResults(createResult(), createResult(Kind.UNKNOWN, G1A)).decideKind()).isEqualTo(Comparison.Kind.NEW_ANOMALY);
+    assertThat(compareResults(createResult(Kind.UNKNOWN), createResult(G1A)).decideKind())
+        .isEqualTo(Comparison.Kind.NOT_COMPARABLE);
+    assertThat(compareResults(createResult(), createResult(Kind.UNKNOWN, G1A)).decideKind())
+        .isEqualTo(Comparison.Kind.NEW_ANOMALY);
   }
 
   @Test
   void knownAnomalyIsNewOnlyBeyondItsDeclaration() {
     RunResult known = createResult(Kind.KNOWN_ANOMALIES, G1A);
 
-    assertThat(compareResults(createResult(), known).decideKind()).isEqualTo(Comparison.Kind.NO_NEW_ANOMALY);
-    assertThat(compareResults(createResult(), known).formatText()).contains("G1a: 7 appends, known");
-    assertThat(compareResults(known, createResult(G1A)).decideKind()).isEqualTo(Comparison.Kind.NEW_ANOMALY);
+    assertThat(compareResults(createResult(), known).decideKind())
+        .isEqualTo(Comparison.Kind.NO_NEW_ANOMALY);
+    assertThat(compareResults(createResult(), known).formatText())
+        .contains("G1a: 7 appends, known");
+    assertThat(compareResults(known, createResult(G1A)).decideKind())
+        .isEqualTo(Comparison.Kind.NEW_ANOMALY);
   }
 
   @Test
@@ -110,7 +133,12 @@ class ComparisonTest {
     RunResult before = createResult();
     RunResult after =
         new RunResult(
-            Kind.VALID, "", List.of(), new RunResult.Measurements(1, 0, 750L, new TransactionLatency(3000, 9000), 12_500L), createResult().setup(), false);
+            Kind.VALID,
+            "",
+            List.of(),
+            new RunResult.Measurements(1, 0, 750L, new TransactionLatency(3000, 9000), 12_500L),
+            createResult().setup(),
+            false);
     before.setup().variables().put("server version", "17.2");
     after.setup().variables().put("server version", "18.1");
 
@@ -134,17 +162,24 @@ class ComparisonTest {
   }
 
   private static ComparisonInput createInput(String name, RunResult result) {
-    return new ComparisonInput(Path.of(name), Map.of(new TestIdentity("test", Map.of()), new ComparedTest("test", List.of(result), Set.of())));
+    return new ComparisonInput(
+        Path.of(name),
+        Map.of(
+            new TestIdentity("test", Map.of()),
+            new ComparedTest("test", List.of(result), Set.of())));
   }
 
   private static Comparison compareDirectories(Path before, Path after) throws Exception {
-    return new Comparison(ComparisonInput.readInput(before, Map.of()), ComparisonInput.readInput(after, Map.of()));
+    return new Comparison(
+        ComparisonInput.readInput(before, Map.of()), ComparisonInput.readInput(after, Map.of()));
   }
 
   private Path executeCampaign(String text, FakeRunner.Behavior behavior) throws Exception {
     CampaignDirectory campaigns = new CampaignDirectory(directory.resolve("campaigns"));
     CampaignPlan plan =
-        CampaignPlan.createPlan(List.of(Files.writeString(directory.resolve("test.yaml"), text)), new CampaignPlan.Options(Map.of(), 2, null, null));
+        CampaignPlan.createPlan(
+            List.of(Files.writeString(directory.resolve("test.yaml"), text)),
+            new CampaignPlan.Options(Map.of(), 2, null, null));
     FakeRunner runner = new FakeRunner(behavior);
     try (var _ = campaigns.lockDirectory()) {
       new Campaign(plan, campaigns, runner, runner, _ -> {}).executeCampaign(1);

@@ -46,7 +46,9 @@ public final class FakeRunner implements Runner, InstantSource {
     return new RunResult(
         kind,
         "The reason.",
-        Stream.of(types).map(type -> new RunResult.Anomaly(type, 7, !type.isCycle(), kind.isPassing())).toList(),
+        Stream.of(types)
+            .map(type -> new RunResult.Anomaly(type, 7, !type.isCycle(), kind.isPassing()))
+            .toList(),
         new RunResult.Measurements(60_000, 0, 1000L, new TransactionLatency(2000, 9000), 0L),
         TestSetup.createEmpty(),
         false);

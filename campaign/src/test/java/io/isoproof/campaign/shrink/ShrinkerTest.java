@@ -39,10 +39,14 @@ class ShrinkerTest {
   void reducesFaultsNodesShapesAndSeconds() throws Exception {
     Trial result =
         shrinkTest(
-                test -> hasFault(test, "partition", 4000) && test.database().nodeCount() >= 3 && hasShape(test, "hot"))
+                test ->
+                    hasFault(test, "partition", 4000)
+                        && test.database().nodeCount() >= 3
+                        && hasShape(test, "hot"))
             .orElseThrow();
 
-    assertThat(result.getVariant().formatSummary()).isEqualTo("1 fault (partition), 3 nodes, shape hot, 12s");
+    assertThat(result.getVariant().formatSummary())
+        .isEqualTo("1 fault (partition), 3 nodes, shape hot, 12s");
     assertThat(directory.resolve("test.yaml"))
         .content()
         .startsWith("# Showed lost-write in 6 of 6 runs.\n")
@@ -56,15 +60,26 @@ class ShrinkerTest {
 
   @Test
   void findsAnEarlierFaultThatIsNeededToo() throws Exception {
-    Trial result = shrinkTest(test -> hasFault(test, "restart", 1) && hasFault(test, "partition", 1)).orElseThrow();
+    Trial result =
+        shrinkTest(test -> hasFault(test, "restart", 1) && hasFault(test, "partition", 1))
+            .orElseThrow();
 
-    assertThat(result.getVariant().faults()).extracting(fault -> fault.specification().kind()).containsExactly("restart", "partition");
+    assertThat(result.getVariant().faults())
+        .extracting(fault -> fault.specification().kind())
+        .containsExactly("restart", "partition");
   }
 
   @Test
   void replacesNamedNodeByThePrimary() throws Exception {
     Trial result =
-        shrinkTest(test -> test.faults().streamFaults().anyMatch(fault -> fault.selector() == TargetSelector.PRIMARIES && fault.impairsLinks()))
+        shrinkTest(
+                test ->
+                    test.faults()
+                        .streamFaults()
+                        .anyMatch(
+                            fault ->
+                                fault.selector() == TargetSelector.PRIMARIES
+                                    && fault.impairsLinks()))
             .orElseThrow();
 
     assertThat(result.getVariant().faults()).hasSize(1);
@@ -72,7 +87,8 @@ class ShrinkerTest {
 
   @Test
   void removesFaultThatOnlyCoincided() throws Exception {
-    assertThat(shrinkTest(_ -> true).orElseThrow().getVariant().formatSummary()).isEqualTo("0 faults, 1 node, shape observer, 3s");
+    assertThat(shrinkTest(_ -> true).orElseThrow().getVariant().formatSummary())
+        .isEqualTo("0 faults, 1 node, shape observer, 3s");
   }
 
   @Test
@@ -85,7 +101,8 @@ class ShrinkerTest {
                     hasFault(test, "partition", 6000)
                         && test.duration().toSeconds() >= 16
                         && test.workload().options().shapes().size() == SHAPES.size()
-                        && (test.database().nodeCount() == 5 || smallRunCount.incrementAndGet() <= 3))
+                        && (test.database().nodeCount() == 5
+                            || smallRunCount.incrementAndGet() <= 3))
             .orElseThrow();
 
     assertThat(smallRunCount).hasValue(6);
@@ -97,7 +114,9 @@ class ShrinkerTest {
   void rareAnomalyIsReportedWithItsShare() throws Exception {
     AtomicInteger runCount = new AtomicInteger();
 
-    Trial result = shrinkTest(test -> hasFault(test, "partition", 6000) && runCount.incrementAndGet() % 3 == 0).orElseThrow();
+    Trial result =
+        shrinkTest(test -> hasFault(test, "partition", 6000) && runCount.incrementAndGet() % 3 == 0)
+            .orElseThrow();
 
     assertThat(result.getVariant().faults()).hasSize(1);
     assertThat(result.formatShare()).isEqualTo("in 2 of 6 runs");
@@ -113,9 +132,16 @@ class ShrinkerTest {
 
   @Test
   void endsWithConfirmedResultWithinTheTimeLimit() throws Exception {
-    Trial result = shrinkTest(test -> hasFault(test, "partition", 1), Duration.ofMinutes(4)).orElseThrow();
+    Trial result =
+        shrinkTest(test -> hasFault(test, "partition", 1), Duration.ofMinutes(4)).orElseThrow();
 
-    assertThat(runner.getRequests().stream().mapToLong(request -> request.test().configuration().duration().toMillis() + FakeRunner.OVERHEAD_MILLIS).sum())
+    assertThat(
+            runner.getRequests().stream()
+                .mapToLong(
+                    request ->
+                        request.test().configuration().duration().toMillis()
+                            + FakeRunner.OVERHEAD_MILLIS)
+                .sum())
         .isLessThanOrEqualTo(240_000);
     assertThat(result.formatShare()).isEqualTo("in 6 of 6 runs");
     assertThat(shrinker.hasSkippedVariant()).isTrue();
@@ -131,12 +157,17 @@ class ShrinkerTest {
 
     TestVariant variant = new TestVariant(faults, 3_600_000, 3, SHAPES).compactFaults(faults, 5000);
 
-    assertThat(variant.faults()).extracting(ScheduledFault::startMillis).containsExactly(5000L, 15_000L, 30_000L);
+    assertThat(variant.faults())
+        .extracting(ScheduledFault::startMillis)
+        .containsExactly(5000L, 15_000L, 30_000L);
     assertThat(variant.durationMillis()).isEqualTo(36_000);
   }
 
   private static boolean hasFault(TestConfiguration test, String kind, long minMillis) {
-    return test.generateSchedule().stream().anyMatch(fault -> fault.specification().kind().equals(kind) && fault.durationMillis() >= minMillis);
+    return test.generateSchedule().stream()
+        .anyMatch(
+            fault ->
+                fault.specification().kind().equals(kind) && fault.durationMillis() >= minMillis);
   }
 
   private static boolean hasShape(TestConfiguration test, String name) {
@@ -144,25 +175,53 @@ class ShrinkerTest {
   }
 
   private static String formatTestFile(TestVariant variant) {
-    ScheduleOptions faults = new ScheduleOptions(List.of(), Duration.ofSeconds(1), Duration.ofSeconds(1), variant.faults());
+    ScheduleOptions faults =
+        new ScheduleOptions(
+            List.of(), Duration.ofSeconds(1), Duration.ofSeconds(1), variant.faults());
     TestConfiguration test =
-        FakePlugin.createConfiguration("seed=1", "duration=" + variant.durationMillis() + "ms", "database.nodes=" + variant.nodeCount());
+        FakePlugin.createConfiguration(
+            "seed=1",
+            "duration=" + variant.durationMillis() + "ms",
+            "database.nodes=" + variant.nodeCount());
     return ScheduleFormatter.formatSchedule(test.withFaults(faults))
-        + "database: {nodes: %d}\nworkload: {shapes: %s}\n".formatted(variant.nodeCount(), variant.shapes());
+        + "database: {nodes: %d}\nworkload: {shapes: %s}\n"
+            .formatted(variant.nodeCount(), variant.shapes());
   }
 
   private Optional<Trial> shrinkTest(Predicate<TestConfiguration> showsAnomaly) throws Exception {
     return shrinkTest(showsAnomaly, Duration.ofHours(5));
   }
 
-  private Optional<Trial> shrinkTest(Predicate<TestConfiguration> showsAnomaly, Duration timeLimit) throws Exception {
+  private Optional<Trial> shrinkTest(Predicate<TestConfiguration> showsAnomaly, Duration timeLimit)
+      throws Exception {
     List<ScheduledFault> faults =
-        FakePlugin.createConfiguration("duration=100s", "database.nodes=5", "faults.duration=6s", "faults.schedule=" + SCHEDULE).generateSchedule();
+        FakePlugin.createConfiguration(
+                "duration=100s",
+                "database.nodes=5",
+                "faults.duration=6s",
+                "faults.schedule=" + SCHEDULE)
+            .generateSchedule();
     ShrinkTarget target =
         new ShrinkTarget(
-            LOST_WRITE, new TestVariant(faults, 100_000, 5, SHAPES), List.of(PARTITION_INDEX), false, List.of("observer", "hot"), FakeRunner.OVERHEAD_MILLIS);
-    runner = new FakeRunner(request -> FakeRunner.createResult(showsAnomaly.test(request.test().configuration()) ? LOST_WRITE : G2_ITEM));
-    shrinker = new Shrinker(target, ShrinkerTest::formatTestFile, runner, new Shrinker.Options(directory, timeLimit, 1), runner, _ -> {});
+            LOST_WRITE,
+            new TestVariant(faults, 100_000, 5, SHAPES),
+            List.of(PARTITION_INDEX),
+            false,
+            List.of("observer", "hot"),
+            FakeRunner.OVERHEAD_MILLIS);
+    runner =
+        new FakeRunner(
+            request ->
+                FakeRunner.createResult(
+                    showsAnomaly.test(request.test().configuration()) ? LOST_WRITE : G2_ITEM));
+    shrinker =
+        new Shrinker(
+            target,
+            ShrinkerTest::formatTestFile,
+            runner,
+            new Shrinker.Options(directory, timeLimit, 1, _ -> {}),
+            runner,
+            _ -> {});
     return shrinker.shrinkTest();
   }
 }

@@ -8,6 +8,7 @@ import io.isoproof.run.config.TestFile;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.state.RunDescription;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,6 +26,19 @@ public final class PluginOptionValidator {
    * @throws ConfigurationException if the plugin refuses an option of any cluster
    */
   public static void validateOptions(TestFile test) {
+    // With secrets, the plugin's output is redacted and goes to standard error. The caller's is
+    // not.
+    PrintStream output = System.out;
+    PrintStream errorOutput = System.err;
+    try {
+      callPlugin(test);
+    } finally {
+      System.setOut(output);
+      System.setErr(errorOutput);
+    }
+  }
+
+  private static void callPlugin(TestFile test) {
     TestConfiguration configuration = test.configuration();
     DatabasePlugin plugin =
         Plugins.loadPlugin(

@@ -26,15 +26,31 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * Writes the test of one of a run's clusters as a test file for one machine. What a run does not
- * store becomes a comment that the user completes. Owned by one thread.
+ * Writes the test of one of a run's clusters as a test file. What a run does not store becomes a
+ * comment that the user completes. Owned by one thread.
  */
 public final class TestFileFormatter {
+  /**
+   * How much of a cluster's test a file has.
+   *
+   * @param shapeNames some of the workload's shapes
+   */
+  public record Extent(
+      Duration duration, int nodeCount, List<String> shapeNames, List<ScheduledFault> faults) {}
+
   private final TestConfiguration configuration;
   private final int clusterIndex;
+  private final Extent extent;
+
+  /** Whether the file is for the run's own machine, so that it may name paths and the fleet. */
+  private final boolean isRerun;
+
   private final StringBuilder text = new StringBuilder();
 
-  private TestFileFormatter(TestConfiguration configuration, int clusterIndex) {
+  private TestFileFormatter(
+      TestConfiguration configuration, int clusterIndex, Extent extent, boolean isRerun) {
+    this.extent = extent;
+    this.isRerun = isRerun;
     this.configuration = configuration;
     this.clusterIndex = clusterIndex;
   }
@@ -62,18 +78,24 @@ public final class TestFileFormatter {
       LocalSettings settings,
       Map<String, String> localOptions,
       List<ScheduledFault> faults) {
-    TestFileFormatter formatter = new TestFileFormatter(configuration, clusterIndex);
-    formatter.addTopLevel();
-    formatter.addDatabase(settings, localOptions);
-    formatter.addWorkload();
-    formatter.addHealth();
-    formatter.addTimeouts();
-    formatter.addLine("faults:");
-    formatter.addLine("  schedule:" + (faults.isEmpty() ? " []" : ""));
-    faults.forEach(
-        fault ->
-            formatter.text.append(ScheduleFormatter.formatFault(fault, /* namesCluster= */ false)));
-    return formatter.text.toString();
+    Extent extent =
+        new Extent(
+            configuration.duration(),
+            configuration.database().nodeCount(),
+            configuration.workload().options().shapes().stream().map(Shape::name).toList(),
+            faults);
+    return new TestFileFormatter(configuration, clusterIndex, extent, /* isRerun= */ false)
+        .formatFile(settings, localOptions);
+  }
+
+  /**
+   * Returns a test file that runs wherever the run did: on its fleet, and with its jars, the
+   * sources of its secrets and the local options of {@code settings}. It has no {@code fail-fast}.
+   */
+  public static String formatRerun(
+      TestConfiguration configuration, int clusterIndex, LocalSettings settings, Extent extent) {
+    return new TestFileFormatter(configuration, clusterIndex, extent, /* isRerun= */ true)
+        .formatFile(settings, settings.pluginOptions());
   }
 
   /** Returns the names of the options that the run had, but whose values it did not store. */
@@ -89,21 +111,52 @@ public final class TestFileFormatter {
     return names;
   }
 
+  private String formatFile(LocalSettings settings, Map<String, String> localOptions) {
+    addTopLevel();
+    addDatabase(settings, localOptions);
+    addWorkload();
+    addHealth();
+    addTimeouts();
+    if (isRerun && settings.fleet() != null) {
+      addFleet(settings.fleet());
+    }
+    if (isRerun) {
+      addLine("recording: {recorders: %d}".formatted(configuration.recording().recorderCount()));
+    }
+    addLine("faults:");
+    addLine("  schedule:" + (extent.faults.isEmpty() ? " []" : ""));
+    extent.faults.forEach(
+        fault -> text.append(ScheduleFormatter.formatFault(fault, /* namesCluster= */ false)));
+    return text.toString();
+  }
+
+  private void addFleet(LocalSettings.FleetSection fleet) {
+    addLine("fleet:");
+    addLine("  coordinators: " + quoteTexts(fleet.coordinators()));
+    if (fleet.credentialsDirectory() != null) {
+      addLine("  credentials: " + quoteText(fleet.credentialsDirectory()));
+    }
+    addLine("  agents: " + fleet.agentCount());
+    addDuration("join-timeout", fleet.joinTimeout());
+  }
+
   private void addTopLevel() {
     addLine("name: " + quoteText(configuration.name()));
-    addLine("duration: " + Quantities.formatDuration(configuration.duration()));
+    addLine("duration: " + Quantities.formatDuration(extent.duration));
     addLine("seed: " + configuration.seed());
     addLine("consistency-models: " + configuration.consistencyModels());
     addLine("durability: " + configuration.durability());
     addLine("sweep-all-nodes: " + configuration.sweepAllNodes());
-    addLine("fail-fast: " + configuration.failFast());
+    addLine("fail-fast: " + (configuration.failFast() && !isRerun));
   }
 
   private void addDatabase(LocalSettings settings, Map<String, String> localOptions) {
     DatabaseSection database = configuration.database();
     addLine("database:");
     addLine("  plugin: " + quoteText(database.plugin()));
-    if (!settings.pluginJars().isEmpty()) {
+    if (isRerun && !settings.pluginJars().isEmpty()) {
+      addLine("  plugin-jars: " + quoteTexts(settings.pluginJars()));
+    } else if (!settings.pluginJars().isEmpty()) {
       addLine(
           "  plugin-jars: %s # Put these beside this file."
               .formatted(
@@ -114,7 +167,7 @@ public final class TestFileFormatter {
     }
     addLine(
         database.managesNodes()
-            ? "  nodes: " + database.nodeCount()
+            ? "  nodes: " + extent.nodeCount
             : "  attach: " + quoteTexts(database.attachedAddresses()));
     if (settings.hostNetwork()) {
       addLine("  host-network: true");
@@ -131,6 +184,14 @@ public final class TestFileFormatter {
 
   private void addCommandFaults(Set<String> optionNames) {
     Map<String, FaultEffect> effectsByKind = new TreeMap<>();
+    // A kind that no fault has is declared too, or its options would be refused.
+    String suffix = FaultCommand.APPLY.formatOptionName("");
+    optionNames.stream()
+        .filter(name -> name.endsWith(suffix))
+        .forEach(
+            name ->
+                effectsByKind.put(
+                    name.substring(0, name.length() - suffix.length()), FaultEffect.IMPAIRS_NODE));
     configuration
         .faults()
         .streamFaults()
@@ -155,8 +216,17 @@ public final class TestFileFormatter {
         .filter(name -> !options.containsKey(name))
         .forEach(
             name -> addLine("    # " + name + ": VALUE # The run set it, but does not store it."));
-    new TreeSet<>(settings.secrets().keySet())
-        .forEach(name -> addLine("    # " + name + ": {env: VARIABLE} # The run set this secret."));
+    new TreeMap<>(settings.secrets())
+        .forEach(
+            (name, source) ->
+                addLine(
+                    isRerun
+                        ? "    %s: {%s: %s}"
+                            .formatted(
+                                name,
+                                source.fromFile() ? "file" : "env",
+                                quoteText(source.location()))
+                        : "    # " + name + ": {env: VARIABLE} # The run set this secret."));
   }
 
   private void addWorkload() {
@@ -175,7 +245,9 @@ public final class TestFileFormatter {
       addLine("  lookahead: " + options.lookahead());
     }
     addLine("  shapes:");
-    options.shapes().forEach(shape -> addLine("    - " + formatShape(shape)));
+    options.shapes().stream()
+        .filter(shape -> extent.shapeNames.contains(shape.name()))
+        .forEach(shape -> addLine("    - " + formatShape(shape)));
   }
 
   private static String formatShape(Shape shape) {
