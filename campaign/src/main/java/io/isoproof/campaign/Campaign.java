@@ -181,7 +181,7 @@ public final class Campaign {
     PlannedTest test = plan.tests().get(run.testIndex());
     int retainedCount = test.test().configuration().recording().retainedRunCount();
     // A test that cannot start must not replace the runs that show something.
-    if (retainedCount > 0 && result.hasVerdict()) {
+    if (retainedCount > 0 && result.measurements() != null) {
       new CampaignRetention(directory, runner, progressSink)
           .deleteExpiredRuns(campaigns, test.identity(), retainedCount);
     }

@@ -14,7 +14,6 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
 /** The directory of successive campaigns. Each has a subdirectory with its state and its runs. */
 public record CampaignDirectory(Path root) {
@@ -43,25 +42,18 @@ public record CampaignDirectory(Path root) {
       throw new ConfigurationException(
           root + " is not empty. Give campaigns a directory of their own.");
     }
-    return tryLockDirectory()
-        .orElseThrow(
-            () -> new ConfigurationException("another campaign is running in " + root + "."));
-  }
-
-  /** As {@link #lockDirectory} for a directory that {@link #exists}, or empty if it is locked. */
-  public Optional<FileChannel> tryLockDirectory() throws IOException {
     FileChannel channel =
         FileChannel.open(
             root.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       if (channel.tryLock() != null) {
-        return Optional.of(channel);
+        return channel;
       }
     } catch (OverlappingFileLockException _) {
       // This process holds the lock.
     }
     channel.close();
-    return Optional.empty();
+    throw new ConfigurationException("another campaign is running in " + root + ".");
   }
 
   /** Returns the campaigns, oldest first. */

@@ -48,6 +48,15 @@ public final class CampaignReport {
         JunitXml.formatError("The campaign did not start. Read the command's error output."));
   }
 
+  /** Writes the page again, and returns false if {@code directory} has no campaign. */
+  public static boolean rewritePage(CampaignDirectory directory) throws IOException {
+    List<CampaignState> campaigns = directory.listCampaigns();
+    if (!campaigns.isEmpty()) {
+      new CampaignReport(directory, campaigns).writePage();
+    }
+    return !campaigns.isEmpty();
+  }
+
   /** Returns the outcome with the lowest nonzero exit code. A missing run is unknown. */
   public RunOutcome.Kind decideKind() {
     return RunOutcome.Kind.selectDecisive(
@@ -71,8 +80,12 @@ public final class CampaignReport {
     return Formats.replaceUnprintable(text.toString());
   }
 
-  void writeFiles() throws IOException {
+  private void writePage() throws IOException {
     TextFiles.replaceFile(directory.root().resolve(RunIndex.FILE_NAME), createPage().formatHtml());
+  }
+
+  void writeFiles() throws IOException {
+    writePage();
     TextFiles.replaceFile(directory.root().resolve(JunitXml.FILE_NAME), formatJunitXml());
   }
 

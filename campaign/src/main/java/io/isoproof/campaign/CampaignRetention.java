@@ -2,20 +2,20 @@ package io.isoproof.campaign;
 
 import io.isoproof.campaign.run.RunResult;
 import io.isoproof.campaign.run.Runner;
+import io.isoproof.proof.AnomalyType;
+import io.isoproof.run.outcome.RunOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Applies a test's {@code recording.keep-runs} to its runs in all campaigns of a directory. */
 record CampaignRetention(CampaignDirectory directory, Runner runner, Consumer<String> messageSink) {
   private record StoredRun(int campaignIndex, CampaignRun run, RunResult result) {
-    boolean hasFailed() {
-      return run.counts() && !result.passes();
-    }
-
     /** A run without anomalies goes before one with known ones, and a proof goes last. */
     int computeRank() {
       if (run.superseded()) {
@@ -27,16 +27,17 @@ record CampaignRetention(CampaignDirectory directory, Runner runner, Consumer<St
 
   /**
    * Deletes the directories beyond {@code retainedCount}, and updates {@code campaigns}. Passing
-   * runs go first, and among equal ones the oldest. A run of the last campaign that does not pass
-   * is never deleted.
+   * runs go first, and among equal ones the oldest. The last campaign keeps an example of each
+   * failure.
    */
   void deleteExpiredRuns(List<CampaignState> campaigns, TestIdentity test, int retainedCount)
       throws IOException {
     List<StoredRun> runs = listStoredRuns(campaigns, test);
+    List<StoredRun> examples = selectExamples(runs, campaigns.size() - 1);
     runs.sort(Comparator.comparingInt(StoredRun::computeRank));
     for (StoredRun stored :
         runs.stream()
-            .filter(run -> run.campaignIndex < campaigns.size() - 1 || !run.hasFailed())
+            .filter(run -> !examples.contains(run))
             .limit(Math.max(0, runs.size() - retainedCount))
             .toList()) {
       CampaignState campaign = campaigns.get(stored.campaignIndex);
@@ -45,6 +46,24 @@ record CampaignRetention(CampaignDirectory directory, Runner runner, Consumer<St
         directory.writeCampaign(campaigns.get(stored.campaignIndex));
       }
     }
+  }
+
+  /** Returns a campaign's first run with each outcome that does not pass, and with each type. */
+  private static List<StoredRun> selectExamples(List<StoredRun> runs, int campaignIndex) {
+    List<StoredRun> examples = new ArrayList<>();
+    Set<RunOutcome.Kind> seenKinds = EnumSet.noneOf(RunOutcome.Kind.class);
+    Set<AnomalyType> seenTypes = EnumSet.noneOf(AnomalyType.class);
+    for (StoredRun stored : runs) {
+      if (stored.campaignIndex == campaignIndex && stored.run.counts() && !stored.result.passes()) {
+        boolean hasNewType =
+            seenTypes.addAll(
+                stored.result.anomalies().stream().map(RunResult.Anomaly::type).toList());
+        if (seenKinds.add(stored.result.kind()) || hasNewType) {
+          examples.add(stored);
+        }
+      }
+    }
+    return examples;
   }
 
   private boolean tryDeleteRun(Path run) {

@@ -8,7 +8,7 @@ import java.util.Map;
  * One combination of a test file's matrix.
  *
  * @param overrides the command line's, and then the combination's. They may hold local options
- * @param declaresSeed false if the seed of {@code test} is random
+ * @param declaresSeed false if the seed of {@code test} is only a placeholder
  */
 public record PlannedTest(
     TestIdentity identity,

@@ -262,21 +262,26 @@ class CampaignTest {
   }
 
   @Test
-  void retentionDeletesPassingRunsFirstAndNoCurrentFailure() throws Exception {
+  void retentionDeletesPassingRunsFirstAndKeepsAnExampleOfEachFailure() throws Exception {
     CampaignPlan plan = createPlan("recording: {keep-runs: 2}", 3);
     FakeRunner first = createScriptedRunner(createResult(G2_ITEM), createResult(), createResult());
     executeCampaign(plan, first, 1);
     assertThat(listExistence(first)).containsExactly(true, false, true);
 
-    FakeRunner second = new FakeRunner(_ -> createResult(G2_ITEM));
-    executeCampaign(plan, second, 1);
+    FakeRunner second =
+        createScriptedRunner(
+            createResult(G2_ITEM),
+            createResult(G2_ITEM),
+            createResult(G2_ITEM, LOST_UPDATE),
+            createResult(Kind.UNHEALTHY));
+    executeCampaign(createPlan("recording: {keep-runs: 2}", 4), second, 1);
 
     assertThat(listExistence(first)).containsExactly(false, false, false);
-    assertThat(listExistence(second)).containsExactly(true, true, true);
+    assertThat(listExistence(second)).containsExactly(true, false, true, true);
   }
 
   @Test
-  void retentionKeepsRunThatNeedsHealAndDeletesNoOtherInstead() throws Exception {
+  void retentionKeepsRunThatNeedsHeal() throws Exception {
     CampaignPlan plan = createPlan("recording: {keep-runs: 2}", 2);
     FakeRunner first = createScriptedRunner(createResult(G2_ITEM), createResult(Kind.STUCK_FAULT));
     executeCampaign(plan, first, 1);
@@ -286,7 +291,7 @@ class CampaignTest {
 
     executeCampaign(plan, second, 1);
 
-    assertThat(listExistence(first)).containsExactly(true, true);
+    assertThat(listExistence(first)).containsExactly(false, true);
     assertThat(messages).anyMatch(message -> message.contains("Run 'isoproof heal "));
   }
 

@@ -1,5 +1,7 @@
 package io.isoproof.cli;
 
+import io.isoproof.campaign.CampaignDirectory;
+import io.isoproof.campaign.CampaignReport;
 import io.isoproof.coordinator.cell.CellSummary;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.jepsen.JepsenOptions;
@@ -72,7 +74,8 @@ final class ReportCommand implements Callable<Integer> {
   }
 
   private int writeIndex(PrintWriter output) throws IOException {
-    if (RunIndex.writeIndex(directory) == 0) {
+    if (!CampaignReport.rewritePage(new CampaignDirectory(directory))
+        && RunIndex.writeIndex(directory) == 0) {
       throw new BadInputException(
           directory + " has no recorded history and holds no run directory");
     }

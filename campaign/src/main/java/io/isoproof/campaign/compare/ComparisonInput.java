@@ -100,7 +100,7 @@ public record ComparisonInput(Path directory, Map<TestIdentity, ComparedTest> te
     if (!Files.exists(directory.resolve(ResultsJson.FILE_NAME))) {
       throw new ConfigurationException(
           new RunFiles(directory).hasManifest()
-              ? "the run in %s has no results. If it has ended, run 'isoproof heal' on it."
+              ? "the run in %s has no results. Write them with 'isoproof report', or finish it with 'isoproof heal'."
                   .formatted(directory)
               : directory + " is neither a run nor a campaign.");
     }

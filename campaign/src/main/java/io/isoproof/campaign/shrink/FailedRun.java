@@ -62,7 +62,7 @@ public final class FailedRun implements VariantWriter {
             .orElseThrow(
                 () ->
                     new ConfigurationException(
-                        "the run in %s has no results. Run 'isoproof heal' on it."
+                        "the run in %s has no results. Write them with 'isoproof report', or finish it with 'isoproof heal'."
                             .formatted(files.directory())));
     type = selectType(requestedType);
     RunManifest manifest = files.readManifest();

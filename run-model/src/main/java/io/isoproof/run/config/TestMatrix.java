@@ -32,7 +32,7 @@ public final class TestMatrix {
    * @param overrides the YAML text of each value, in the matrix's order. It may hold local options
    * @param labels the same values for reports. One that is long, local or secret is its position in
    *     the list, such as {@code #2}
-   * @param declaresSeed false if the seed of {@code test} is random
+   * @param declaresSeed false if the seed of {@code test} is only a placeholder
    */
   public record Combination(
       Map<String, String> overrides,
@@ -69,9 +69,27 @@ public final class TestMatrix {
       combinations = extended;
     }
     boolean declaresSeed = root.findValue("seed").isPresent();
-    return combinations.stream()
-        .map(choices -> parseCombination(parser, file, choices, declaresSeed))
-        .toList();
+    List<Combination> tests =
+        combinations.stream()
+            .map(choices -> parseCombination(parser, file, choices, declaresSeed))
+            .toList();
+    tests.getFirst().overrides.keySet().forEach(key -> requireEffect(root, tests, key));
+    return tests;
+  }
+
+  /** The reports would name values that no run had, as for a key inside a list. */
+  private static void requireEffect(YamlMapping root, List<Combination> combinations, String key) {
+    Map<Map<String, String>, List<TestFile>> testsByOtherValues = new HashMap<>();
+    for (Combination combination : combinations) {
+      Map<String, String> otherValues = new HashMap<>(combination.overrides);
+      otherValues.remove(key);
+      testsByOtherValues.computeIfAbsent(otherValues, _ -> new ArrayList<>()).add(combination.test);
+    }
+    if (testsByOtherValues.values().stream()
+        .allMatch(tests -> tests.size() > 1 && Set.copyOf(tests).size() == 1)) {
+      throw root.createError(
+          KEY, "all values of " + key + " give the same test. Correct or remove that key.");
+    }
   }
 
   /** Refuses a matrix with a key to which the command line gives no value. */
@@ -137,6 +155,10 @@ public final class TestMatrix {
       TestFileParser parser, Path file, List<Choice> choices, boolean declaresSeed) {
     Map<String, Node> nodes = new HashMap<>(parser.getOverrides());
     choices.forEach(choice -> nodes.put(choice.key(), choice.value()));
+    boolean hasSeed = declaresSeed || nodes.containsKey("seed");
+    if (!hasSeed) {
+      nodes.put("seed", YamlValue.parseOption("--seed", "0"));
+    }
     TestFile test = new TestFileParser(nodes).parseTestFile(file);
     Map<String, String> overrides = new LinkedHashMap<>();
     Map<String, String> labels = new LinkedHashMap<>();
@@ -149,7 +171,7 @@ public final class TestMatrix {
               ? text
               : "#" + choice.number());
     }
-    return new Combination(overrides, labels, test, declaresSeed || nodes.containsKey("seed"));
+    return new Combination(overrides, labels, test, hasSeed);
   }
 
   /** Returns whether no local option and no source of a secret can be in the value of the key. */

@@ -99,6 +99,7 @@ class TestMatrixTest {
           {database.nodes: [3, null]}   | a value is empty
           {seed: [1], seed: [2]}        | duplicate key 'seed'
           {faults: [&a [*a]]}           | a value contains itself
+          {workload.shapes.weight: [1, 2], database.nodes: [3, 5]} | all values of workload.shapes.weight give the same test
           [database.nodes]              | expected a list of values for each key
           {seed: &a [1,2,3,4,5,6], name: *a, workload.rate: *a, workload.workers: *a} | more than 1000 combinations
           """)
