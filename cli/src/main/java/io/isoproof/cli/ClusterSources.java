@@ -7,6 +7,7 @@ import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.process.RedactedOutputs;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
+import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
 import io.isoproof.api.StatementFormatter;
 import io.isoproof.api.support.EmbeddedSecret;
@@ -98,7 +99,8 @@ final class ClusterSources {
       // A run of an earlier release lacks the options that have been added since.
       Map<String, String> options = new HashMap<>();
       plugin.getOptions().stream()
-          .filter(option -> option.defaultValue() != null)
+          .filter(
+              option -> option.scope() == PluginOption.Scope.TEST && option.defaultValue() != null)
           .forEach(option -> options.put(option.name(), option.defaultValue()));
       options.putAll(configuration.database().options());
       Cluster cluster =

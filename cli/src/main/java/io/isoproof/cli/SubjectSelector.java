@@ -17,6 +17,7 @@ import io.isoproof.report.explain.BugSubject;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.run.incident.Incident;
 import io.isoproof.run.outcome.Finding;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -59,7 +60,7 @@ final class SubjectSelector {
     if (proofPath != null) {
       return selectProof(proofPath);
     }
-    if (!results.incidents().isEmpty()) {
+    if (!results.incidents().isEmpty() && !hasOnlyKnownIncidentsBesideAFailure()) {
       List<String> paths = results.incidents().getFirst().value().proofs();
       return selectIncident(0, paths.isEmpty() ? null : loadListedProof(paths.getFirst()));
     }
@@ -68,7 +69,7 @@ final class SubjectSelector {
         results.proofFiles().keySet().stream()
             .filter(path -> !path.contains(ProofFile.PERMITTED_DIRECTORY + "/"))
             .findFirst();
-    if (firstPath.isPresent()) {
+    if (firstPath.isPresent() && results.incidents().isEmpty()) {
       return selectProof(run.resolve(firstPath.get()));
     }
     if (results.findings().isEmpty()) {
@@ -79,6 +80,13 @@ final class SubjectSelector {
     Path directory = resolveCell(finding.cell());
     return new Selection(
         directory, new BugSubject(loadCellResults(directory), null, null, finding.value()));
+  }
+
+  /** The first finding then explains the exit code. Known incidents come last. */
+  private boolean hasOnlyKnownIncidentsBesideAFailure() {
+    return results.incidents().getFirst().value().known()
+        && !results.outcome().isPassing()
+        && results.outcome() != RunOutcome.Kind.INVALID;
   }
 
   private Selection selectProof(Path proofPath) throws IOException {

@@ -53,7 +53,8 @@ public final class LinuxProcesses {
     clockOffsets = new ClockOffsets(stateDirectory.resolve("clocks"));
     pendingRedactions =
         new PendingRedactions(
-            stateDirectory.resolve("pending-redactions"), settings.getPublicAssignment().runId());
+            stateDirectory.resolve(PendingRedactions.DIRECTORY),
+            settings.getPublicAssignment().runId());
     logFiles =
         new NodeLogFiles(
             runDirectory, settings, pendingRedactions, new RedactedOutputs(stateDirectory));

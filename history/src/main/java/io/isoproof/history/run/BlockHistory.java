@@ -11,12 +11,16 @@ import io.isoproof.history.SupplementaryTimeline;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.time.Timeline;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -218,6 +222,23 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
   @Override
   public boolean containsClockSample(ClockSample sample) {
     return blocks.getPlannedBlocks().stream().anyMatch(block -> block.containsSample(sample));
+  }
+
+  /** Returns whether {@link #formatKey} can give a name instead of the number. */
+  boolean hasNames() {
+    return false;
+  }
+
+  /** Compares numbers, because formatting every key of a long run takes seconds. */
+  @Override
+  public LongPredicate createKeyTest(Set<String> keyNames) {
+    if (hasNames() || !keyNames.stream().allMatch(name -> name.matches("0|-?[1-9][0-9]{0,17}"))) {
+      return HistorySource.super.createKeyTest(keyNames);
+    }
+    // A sparse table rejects most keys at their first slot.
+    LongSet keys = new LongOpenHashSet(keyNames.size(), /* f= */ 0.02f);
+    keyNames.forEach(name -> keys.add(Long.parseLong(name)));
+    return keys::contains;
   }
 
   @Override

@@ -232,13 +232,18 @@ final class BlockSequence {
     appendLostRows(target, blocks.get(blockIndex).getSummary().rowCount());
   }
 
+  /** The set of keys does not depend on the order of rows, so that order need not be saved. */
   void readKeys(int blockIndex, TransactionBlock target) {
-    decodeRows(
-        blockIndex,
-        (segment, decoder) -> {
-          decoder.decodeKeys(segment, target);
-          return target;
-        });
+    RowDecoder decoder = Objects.requireNonNullElseGet(idleDecoders.poll(), RowDecoder::new);
+    var _ =
+        blocks
+            .get(blockIndex)
+            .readSection(
+                segment -> {
+                  decoder.decodeKeys(segment, target);
+                  return target;
+                });
+    idleDecoders.add(decoder);
   }
 
   void readWallTimes(int blockIndex, TransactionBlock target) {

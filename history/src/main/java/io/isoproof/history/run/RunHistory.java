@@ -8,16 +8,13 @@ import io.isoproof.history.segment.Segment;
 import io.isoproof.history.storage.ImportMetadata;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.history.storage.Seal;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,14 +167,9 @@ public final class RunHistory extends BlockHistory {
     return importMetadata.formatValue(key);
   }
 
-  /** Compares numbers, because formatting every key of a long run takes seconds. */
   @Override
-  public LongPredicate createKeyTest(Set<String> keyNames) {
-    if (!importMetadata.names().isEmpty()
-        || !keyNames.stream().allMatch(name -> name.matches("0|[1-9][0-9]{0,17}"))) {
-      return super.createKeyTest(keyNames);
-    }
-    return LongOpenHashSet.toSet(keyNames.stream().mapToLong(Long::parseLong))::contains;
+  boolean hasNames() {
+    return !importMetadata.names().isEmpty();
   }
 
   @Override

@@ -2,9 +2,9 @@ package io.isoproof.report.explain;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import io.isoproof.api.StatementFormatter;
+import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.explain.Explanation;
 import io.isoproof.proof.explain.ProofExplainer;
@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,8 +129,20 @@ public final class BugBundle {
   }
 
   private void addStatements(TestedCluster cluster, Proof proof, Explanation explanation) {
-    StatementFormatter formatter =
-        requireNonNullElseGet(cluster.formatter(), NeutralFormatter::new);
+    if (cluster.formatter() != null) {
+      try {
+        addScript(cluster.formatter(), cluster, proof, explanation);
+        return;
+      } catch (RuntimeException e) {
+        omissions.add(
+            "No statements in the database's language: " + ErrorMessages.describeError(e));
+      }
+    }
+    addScript(new NeutralFormatter(), cluster, proof, explanation);
+  }
+
+  private void addScript(
+      StatementFormatter formatter, TestedCluster cluster, Proof proof, Explanation explanation) {
     String path = "statements." + formatter.getFileExtension();
     addFile(
         path,
@@ -145,12 +158,16 @@ public final class BugBundle {
     List<ScheduledFault> faults =
         TestFileFormatter.listClusterFaults(cluster.configuration(), cluster.index());
     long elapsedMillis = getFirstWriteMillis(moments) - subject.findOriginMillis().orElse(0L);
+    Map<String, String> options =
+        new HashMap<>(cluster.configuration().database().resolveOptions(cluster.index()));
+    options.putAll(cluster.localOptions());
+    options.replaceAll((_, value) -> redactor.apply(value));
     String test =
         TestFileFormatter.formatTest(
             cluster.configuration(),
             cluster.index(),
             cluster.settings(),
-            cluster.localOptions(),
+            options,
             faults.stream()
                 .sorted(
                     Comparator.comparingLong(
@@ -158,7 +175,7 @@ public final class BugBundle {
                 .limit(MAX_SCHEDULED_FAULT_COUNT)
                 .sorted(Comparator.comparingLong(ScheduledFault::startMillis))
                 .toList());
-    addFile("test.yaml", test.lines().map(redactor).collect(Collectors.joining("\n", "", "\n")));
+    addFile("test.yaml", test);
     descriptionsByPath.put(
         "test.yaml",
         "`isoproof run test.yaml` repeats this cluster's workload and %s on one machine. The database's timing differs, so run it several times.%s"
@@ -202,7 +219,9 @@ public final class BugBundle {
   }
 
   private String excerptLogs(List<NodeLog> logs, BugMoments moments, long maxByteCount) {
-    LogExcerpt excerpt = new LogExcerpt(maxByteCount, getFirstWriteMillis(moments));
+    LogExcerpt excerpt =
+        new LogExcerpt(
+            maxByteCount, moments.listWriteMillisOnNode(logs.getFirst().node(), subject));
     logs.forEach(log -> excerpt.addLines(moments.createLogReader(log, subject)));
     return excerpt.formatText(redactor);
   }

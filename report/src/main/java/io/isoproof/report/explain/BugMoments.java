@@ -10,7 +10,6 @@ import io.isoproof.report.RunDetails;
 import io.isoproof.run.incident.Incident;
 import io.isoproof.run.incident.ProofWrites;
 import io.isoproof.run.log.FaultRecord;
-import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import java.time.Duration;
 import java.time.Instant;
@@ -165,10 +164,11 @@ record BugMoments(List<Long> writeMillis, List<NearbyFault> faults, List<TimeWin
 
   private static Stream<NearbyFault> streamFaults(BugSubject subject, TestedCluster cluster) {
     RunDetails details = subject.results().details();
-    Long originMillis = subject.findOriginMillis().orElse(null);
-    if (details == null || originMillis == null) {
+    if (details == null) {
       return Stream.empty();
     }
+    // Results without an origin are of a release that recorded no interruption.
+    long originMillis = subject.findOriginMillis().orElse(0L);
     List<String> nodes = cluster.listProcesses(TargetRole.DATABASE);
     List<String> workers = cluster.listProcesses(TargetRole.WORKER);
     return Stream.concat(
@@ -200,27 +200,44 @@ record BugMoments(List<Long> writeMillis, List<NearbyFault> faults, List<TimeWin
                             : originMillis + interval.endMillis())));
   }
 
+  /** Returns {@link #writeMillis}, also as the clock of {@code node} shows them during a fault. */
+  List<Long> listWriteMillisOnNode(String node, BugSubject subject) {
+    List<Long> timesMillis = new ArrayList<>(writeMillis);
+    for (ClockShift shift : listClockShifts(node, subject)) {
+      writeMillis.stream()
+          .filter(millis -> shift.period.measureDistanceMillis(millis) == 0)
+          .forEach(millis -> timesMillis.add(millis + shift.offsetMillis));
+    }
+    return timesMillis;
+  }
+
+  private record ClockShift(TimeWindow period, long offsetMillis) {}
+
+  private static List<ClockShift> listClockShifts(String node, BugSubject subject) {
+    return subject.results().findDetails().map(RunDetails::listFaults).orElse(List.of()).stream()
+        .filter(fault -> fault.specification().kind().equals("clock-offset"))
+        .filter(fault -> fault.specification().targets().contains(node))
+        .map(
+            fault ->
+                new ClockShift(
+                    new TimeWindow(
+                        fault.computeStartMillis(),
+                        requireNonNullElse(fault.healedAtMillis(), Long.MAX_VALUE)),
+                    CLOCK_OFFSET.getValue(fault.specification().parameters()).toMillis()))
+        .toList();
+  }
+
   /**
    * Returns a reader of the {@link #logWindows}, also as a clock that a fault offset shows them.
    */
   LogReader createLogReader(NodeLog log, BugSubject subject) {
     List<TimeWindow> windows = new ArrayList<>(logWindows);
     long maxOffsetMillis = 0;
-    for (FaultRecord fault :
-        subject.results().findDetails().map(RunDetails::listFaults).orElse(List.of())) {
-      FaultSpecification specification = fault.specification();
-      if (specification.kind().equals("clock-offset")
-          && specification.targets().contains(log.node())) {
-        long offsetMillis = CLOCK_OFFSET.getValue(specification.parameters()).toMillis();
-        maxOffsetMillis = Math.max(maxOffsetMillis, Math.abs(offsetMillis));
-        TimeWindow period =
-            new TimeWindow(
-                fault.computeStartMillis(),
-                requireNonNullElse(fault.healedAtMillis(), Long.MAX_VALUE));
-        logWindows.stream()
-            .filter(period::overlapsWindow)
-            .forEach(window -> windows.add(window.shiftBy(offsetMillis)));
-      }
+    for (ClockShift shift : listClockShifts(log.node(), subject)) {
+      maxOffsetMillis = Math.max(maxOffsetMillis, Math.abs(shift.offsetMillis));
+      logWindows.stream()
+          .filter(shift.period::overlapsWindow)
+          .forEach(window -> windows.add(window.shiftBy(shift.offsetMillis)));
     }
     long runStartMillis =
         subject.results().findDetails().map(details -> details.run().startTimeMillis()).orElse(0L);

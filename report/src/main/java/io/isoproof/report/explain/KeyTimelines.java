@@ -36,7 +36,7 @@ public record KeyTimelines(Map<String, KeyTimeline> timelinesByKey, boolean comp
   public static final String FILE_NAME = "timelines.json";
 
   /** How many transactions a checker searches, which bounds the delay of its verdict. */
-  private static final long MAX_STORED_SCAN_COUNT = 20_000_000;
+  private static final long MAX_STORED_SCAN_COUNT = 5_000_000;
 
   private static final int MAX_ENTRY_COUNT = 500;
 
@@ -45,8 +45,8 @@ public record KeyTimelines(Map<String, KeyTimeline> timelinesByKey, boolean comp
     return scanHistory(history, List.of(proof), Long.MAX_VALUE);
   }
 
-  /** Writes the timelines of {@code proofs} to {@code directory}, after a bounded search. */
-  public static void storeTimelines(HistorySource history, Collection<Proof> proofs, Path directory)
+  /** Writes the timelines of {@code proofs}, the most important first, after a bounded search. */
+  public static void storeTimelines(HistorySource history, List<Proof> proofs, Path directory)
       throws IOException {
     KeyTimelines timelines = scanHistory(history, proofs, MAX_STORED_SCAN_COUNT);
     TextFiles.replaceFile(
@@ -62,10 +62,9 @@ public record KeyTimelines(Map<String, KeyTimeline> timelinesByKey, boolean comp
   }
 
   /** Searches about {@code maxScanCount} transactions at most. */
-  static KeyTimelines scanHistory(
-      HistorySource history, Collection<Proof> proofs, long maxScanCount) {
+  static KeyTimelines scanHistory(HistorySource history, List<Proof> proofs, long maxScanCount) {
     Map<String, Set<Long>> proofRanksByKey = indexProofRanks(proofs);
-    BitSet blocks = selectBlocks(history, proofRanksByKey.values(), maxScanCount);
+    BitSet blocks = selectBlocks(history, proofs, maxScanCount);
     KeyScan scan = new KeyScan(history, Math.min(16, Runtime.getRuntime().availableProcessors()));
 
     Map<Long, List<Long>> keysByRank = new HashMap<>();
@@ -126,29 +125,36 @@ public record KeyTimelines(Map<String, KeyTimeline> timelinesByKey, boolean comp
     return ranksByKey;
   }
 
-  /** Takes the blocks of {@code proofRanks}, and then their neighbors at a growing distance. */
-  private static BitSet selectBlocks(
-      HistorySource history, Collection<Set<Long>> proofRanks, long maxScanCount) {
-    int blockCount = history.getBlockCount();
+  /** The first proof, which {@code isoproof explain} takes by default, gets half of the blocks. */
+  private static BitSet selectBlocks(HistorySource history, List<Proof> proofs, long maxScanCount) {
     BitSet blocks = new BitSet();
     if (history.getTransactionCount() <= maxScanCount) {
-      blocks.set(0, blockCount);
-      return blocks;
+      blocks.set(0, history.getBlockCount());
+    } else {
+      addNearbyBlocks(history, proofs.subList(0, 1), maxScanCount / 2, blocks);
+      addNearbyBlocks(history, proofs, maxScanCount / 2, blocks);
     }
+    return blocks;
+  }
+
+  /** Adds the blocks of {@code proofs} in their order, and then ever farther neighbors of those. */
+  private static void addNearbyBlocks(
+      HistorySource history, List<Proof> proofs, long maxScanCount, BitSet blocks) {
     int[] centers =
-        proofRanks.stream()
-            .flatMap(Collection::stream)
-            .mapToInt(history::findBlockIndex)
+        proofs.stream()
+            .flatMap(proof -> proof.transactions().stream())
+            .mapToInt(transaction -> history.findBlockIndex(transaction.rank()))
             .distinct()
             .toArray();
     long scanCount = 0;
-    for (var indexes = streamNeighbors(centers, blockCount).iterator();
+    for (var indexes = streamNeighbors(centers, history.getBlockCount()).iterator();
         indexes.hasNext() && scanCount < maxScanCount; ) {
       int index = indexes.nextInt();
-      blocks.set(index);
-      scanCount += history.getBlockBase(index + 1) - history.getBlockBase(index);
+      if (!blocks.get(index)) {
+        blocks.set(index);
+        scanCount += history.getBlockBase(index + 1) - history.getBlockBase(index);
+      }
     }
-    return blocks;
   }
 
   /** Takes ever farther neighbors in {@code ranks} of each of {@code proofRanks}. */

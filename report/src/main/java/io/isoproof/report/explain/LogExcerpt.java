@@ -16,13 +16,16 @@ import java.util.PriorityQueue;
 import java.util.function.UnaryOperator;
 
 /**
- * The lines of one node's logs that fit into a byte limit. The most repeated kinds of line lose
- * their later occurrences first, so a rare one, such as that of an election, stays among thousands
- * about connections. Owned by one thread.
+ * The lines of one node's logs that fit into a byte limit. The first few of each kind come first,
+ * so a rare one, such as that of an election, stays among thousands about connections. The rest of
+ * the limit goes to the lines nearest to a write. Owned by one thread.
  */
 final class LogExcerpt {
   private static final int MAX_LINE_LENGTH = 4_000;
   private static final int MAX_KIND_LENGTH = 400;
+
+  /** The further lines of a kind are chosen only by their distance from a write. */
+  private static final int MAX_RANKED_OCCURRENCE = 10;
 
   /**
    * A line that is kept so far.
@@ -33,7 +36,7 @@ final class LogExcerpt {
       String text, int fileIndex, long index, int occurrence, long distanceMillis, int byteCount) {}
 
   private final long maxByteCount;
-  private final long writeMillis;
+  private final List<Long> writeMillis;
   private final PriorityQueue<Line> lines =
       new PriorityQueue<>(
           Comparator.comparingInt(Line::occurrence)
@@ -45,8 +48,8 @@ final class LogExcerpt {
   private long byteCount;
   private long lineCount;
 
-  /** Of equally repeated lines, those nearest to {@code writeMillis} stay. */
-  LogExcerpt(long maxByteCount, long writeMillis) {
+  /** {@code writeMillis} are the times of the writes, as the node's clock shows them. */
+  LogExcerpt(long maxByteCount, List<Long> writeMillis) {
     this.maxByteCount = maxByteCount;
     this.writeMillis = writeMillis;
   }
@@ -64,7 +67,14 @@ final class LogExcerpt {
               remarks.add(untimedRemark);
             }
             int occurrence = countsByKind.merge(hashKind(text) + windowIndex, 1, Integer::sum);
-            addLine(text, fileIndex, occurrence, Math.abs(timeMillis - writeMillis));
+            addLine(
+                text,
+                fileIndex,
+                Math.min(occurrence, MAX_RANKED_OCCURRENCE),
+                writeMillis.stream()
+                    .mapToLong(millis -> Math.abs(timeMillis - millis))
+                    .min()
+                    .orElse(0));
           });
     } catch (IOException | UncheckedIOException e) {
       remarks.add("Cannot read all of " + fileName + ": " + ErrorMessages.describeError(e));
@@ -107,7 +117,7 @@ final class LogExcerpt {
       text.append("# The node logged nothing then.\n");
     } else if (lines.size() < lineCount) {
       text.append(
-          "# %s of %s lines. Later occurrences of the most repeated lines are left out.\n"
+          "# %s of %s lines. Repeated lines that are far from the write are left out.\n"
               .formatted(formatCount(lines.size()), formatCount(lineCount)));
     }
     int fileIndex = -1;

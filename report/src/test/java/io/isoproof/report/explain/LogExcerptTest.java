@@ -80,7 +80,7 @@ class LogExcerptTest {
   }
 
   @Test
-  void rareLinesOutlastRepeatedOnesWithinTheLimit() throws IOException {
+  void rareLinesAndThoseNearTheWriteStayWithinTheLimit() throws IOException {
     List<String> lines = new ArrayList<>();
     for (int index = 0; index < 20_000; index++) {
       lines.add(formatLine(START_MILLIS + index, "Connection conn" + index + " accepted"));
@@ -90,7 +90,12 @@ class LogExcerptTest {
 
     assertThat(excerptLog(writeLog(lines), List.of(createWindow(0, 30_000)), 10_000))
         .startsWith("# 1")
-        .contains("of 20,002 lines", "conn0 accepted", "Stepping down", "Rollback summary")
+        .contains(
+            "of 20,002 lines",
+            "conn0 accepted",
+            "conn7000 accepted",
+            "Stepping down",
+            "Rollback summary")
         .hasSizeBetween(9_000, 10_200);
   }
 
@@ -152,7 +157,7 @@ class LogExcerptTest {
   }
 
   private static String excerptLog(NodeLog log, List<TimeWindow> windows, long maxByteCount) {
-    LogExcerpt excerpt = new LogExcerpt(maxByteCount, START_MILLIS);
+    LogExcerpt excerpt = new LogExcerpt(maxByteCount, List.of(START_MILLIS + 7_000));
     excerpt.addLines(new LogReader(log, windows, /* disorderMillis= */ 5_000, RUN_START));
     return excerpt.formatText(UnaryOperator.identity());
   }

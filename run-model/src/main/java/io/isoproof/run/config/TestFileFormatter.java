@@ -69,14 +69,14 @@ public final class TestFileFormatter {
   /**
    * Returns the test file.
    *
-   * @param localOptions the values of those options of scope LOCAL that are known
+   * @param knownOptions values that replace the stored ones, and those of scope LOCAL
    * @param faults some of {@link #listClusterFaults}
    */
   public static String formatTest(
       TestConfiguration configuration,
       int clusterIndex,
       LocalSettings settings,
-      Map<String, String> localOptions,
+      Map<String, String> knownOptions,
       List<ScheduledFault> faults) {
     Extent extent =
         new Extent(
@@ -85,7 +85,7 @@ public final class TestFileFormatter {
             configuration.workload().options().shapes().stream().map(Shape::name).toList(),
             faults);
     return new TestFileFormatter(configuration, clusterIndex, extent, /* isRerun= */ false)
-        .formatFile(settings, localOptions);
+        .formatFile(settings, knownOptions);
   }
 
   /**
@@ -111,9 +111,9 @@ public final class TestFileFormatter {
     return names;
   }
 
-  private String formatFile(LocalSettings settings, Map<String, String> localOptions) {
+  private String formatFile(LocalSettings settings, Map<String, String> knownOptions) {
     addTopLevel();
-    addDatabase(settings, localOptions);
+    addDatabase(settings, knownOptions);
     addWorkload();
     addHealth();
     addTimeouts();
@@ -150,7 +150,7 @@ public final class TestFileFormatter {
     addLine("fail-fast: " + (configuration.failFast() && !isRerun));
   }
 
-  private void addDatabase(LocalSettings settings, Map<String, String> localOptions) {
+  private void addDatabase(LocalSettings settings, Map<String, String> knownOptions) {
     DatabaseSection database = configuration.database();
     addLine("database:");
     addLine("  plugin: " + quoteText(database.plugin()));
@@ -179,7 +179,7 @@ public final class TestFileFormatter {
       addLine("  volume-size: " + Math.ceilDiv(database.volumeBytes(), 1 << 20) + "m");
     }
     addCommandFaults(listUnstoredOptions(settings));
-    addOptions(settings, localOptions);
+    addOptions(settings, knownOptions);
   }
 
   private void addCommandFaults(Set<String> optionNames) {
@@ -206,10 +206,10 @@ public final class TestFileFormatter {
                 "    - {kind: %s, effect: %s}".formatted(kind, Keywords.formatKeyword(effect))));
   }
 
-  private void addOptions(LocalSettings settings, Map<String, String> localOptions) {
+  private void addOptions(LocalSettings settings, Map<String, String> knownOptions) {
     Map<String, String> options =
         new TreeMap<>(configuration.database().resolveOptions(clusterIndex));
-    options.putAll(localOptions);
+    options.putAll(knownOptions);
     addLine("  options:");
     options.forEach((name, value) -> addLine("    " + name + ": " + quoteText(value)));
     listUnstoredOptions(settings).stream()
