@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Connects Isoproof to one kind of database. Implementations are stateless, and are listed in
@@ -123,6 +124,28 @@ public interface DatabasePlugin {
    */
   default List<NodeFaultType> getFaultTypes(Map<String, String> options) {
     return List.of();
+  }
+
+  /**
+   * Returns why the fault {@code upgrade} cannot move the nodes, one after another, to {@code
+   * version}, with the remedy. If it can, {@link #createLauncher} gets that version as the option
+   * {@link PluginOption#VERSION} for each upgraded node.
+   *
+   * @param options the cluster's options, with its initial version. They may lack secrets and the
+   *     launcher's.
+   */
+  default Optional<String> findUpgradeProblem(Map<String, String> options, String version) {
+    return Optional.of(
+        "the plugin " + getName() + " has no rolling upgrade. Use the fault restart instead");
+  }
+
+  /**
+   * Returns the indexes of all nodes of a cluster, in the order in which they are upgraded.
+   *
+   * @param options the cluster's options of scope {@code TEST}
+   */
+  default List<Integer> getUpgradeOrder(Map<String, String> options, int nodeCount) {
+    return IntStream.range(0, nodeCount).boxed().toList();
   }
 
   /**

@@ -19,6 +19,19 @@ public sealed interface FaultParameter {
     }
   }
 
+  /** A required word of at most 64 letters, digits and {@code . _ + -}, such as a version. */
+  record Identifier(String name) implements FaultParameter {
+    /** Returns whether {@code text} is such a word. It starts with a letter or a digit. */
+    public static boolean isValid(String text) {
+      return text.matches("\\p{Alnum}[\\w.+-]{0,63}");
+    }
+
+    @Override
+    public String formatDefaultValue() {
+      return "";
+    }
+  }
+
   /** A decimal integer from {@code minimum} to {@code maximum}. */
   record IntegerRange(String name, int minimum, int maximum, int defaultValue)
       implements FaultParameter {

@@ -22,6 +22,12 @@ public interface NodeLauncher {
    */
   NodeCommand prepareStart(Node node, Path directory, boolean firstStart) throws IOException;
 
+  /**
+   * Fails, with the remedy, unless this machine has the programs of the cluster's version. It is
+   * called before the run for each version of an {@code upgrade}.
+   */
+  default void checkInstallation() throws IOException {}
+
   /** Returns the log files to collect, in addition to standard output and standard error. */
   default List<Path> getLogFiles(Node node, Path directory) {
     return List.of();

@@ -18,6 +18,9 @@ public record PluginOption(
   /** The name of the option {@link #ofRunSecret}. */
   public static final String RUN_SECRET = "run-secret";
 
+  /** The name of the option that the fault {@code upgrade} replaces for a node's launcher. */
+  public static final String VERSION = "version";
+
   /** Where an option's value comes from, and where it may go. */
   public enum Scope {
     /** Comes from the test file, and is sent to agents and stored with the history. */

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -37,6 +38,24 @@ final class ContextFacts {
     facts.put("Replay", Objects.requireNonNullElse(run.replayCommand(), ""));
     facts.values().removeIf(String::isEmpty);
     return facts;
+  }
+
+  /** Returns each sequence of versions with its nodes, or empty for a run without an upgrade. */
+  static Optional<String> describeVersions(List<ClusterRow> clusters) {
+    Map<List<String>, List<String>> nodesByVersions =
+        clusters.stream()
+            .flatMap(cluster -> cluster.versions().entrySet().stream())
+            .collect(
+                groupingBy(
+                    Map.Entry::getValue, LinkedHashMap::new, mapping(Map.Entry::getKey, toList())));
+    return nodesByVersions.entrySet().stream()
+        .map(
+            entry ->
+                "%s (%s)"
+                    .formatted(
+                        String.join(" to ", entry.getKey()),
+                        Formats.abbreviateList(entry.getValue())))
+        .reduce((first, second) -> first + ", " + second);
   }
 
   private static String describeServer(ClusterRow cluster) {

@@ -120,7 +120,8 @@ record DetailsMerger(RunManifest manifest, List<CellResult> cells) {
                       0,
                       List.of(),
                       new TreeMap<>(),
-                      new TreeMap<>()));
+                      new TreeMap<>(),
+                      Map.of()));
     }
     return cell.findDetails().orElseThrow().clusters().stream()
         .map(
@@ -135,7 +136,8 @@ record DetailsMerger(RunManifest manifest, List<CellResult> cells) {
                     row.readNodeCount(),
                     row.proofs().stream().map(cell::resolvePath).toList(),
                     row.options(),
-                    row.server()));
+                    row.server(),
+                    row.versions()));
   }
 
   /** A check has its worst status in any cell, and a cell without a result has not made it. */

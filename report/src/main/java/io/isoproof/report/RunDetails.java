@@ -121,6 +121,7 @@ public record RunDetails(
     if (!listUntested().isEmpty()) {
       facts.put("Untested", FaultCoverage.formatSubjects(listUntested()));
     }
+    ContextFacts.describeVersions(clusters).ifPresent(text -> facts.put("Versions", text));
     facts.put("Final sweep", sweepDescription);
     facts.put(
         "Health",

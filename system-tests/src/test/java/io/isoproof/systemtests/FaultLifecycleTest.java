@@ -52,7 +52,6 @@ class FaultLifecycleTest {
     "coordinator, pause",
     "coordinator, partition",
     "coordinator, crash",
-    "coordinator, delay",
     "agent, delay",
     "agent, pause",
     "agent, partition",

@@ -66,6 +66,18 @@ public final class CustomFaultHost implements FaultTargets {
 
   /** Returns why one of the kinds cannot be applied to {@code node}. */
   public Optional<String> findProblem(String node) {
+    RunAssignment run = settings.getPublicAssignment();
+    return run.findNode(node)
+        .flatMap(found -> settings.findUpgradeProblem(run.computeClusterIndex(found)))
+        .map(reason -> describeProblem("upgrade", reason))
+        .or(() -> findCustomProblem(node));
+  }
+
+  private String describeProblem(String kind, String reason) {
+    return "agent %s cannot apply %s faults: %s".formatted(agentName, kind, reason);
+  }
+
+  private Optional<String> findCustomProblem(String node) {
     if (typesByKind.isEmpty()) {
       return Optional.empty();
     }
@@ -78,10 +90,7 @@ public final class CustomFaultHost implements FaultTargets {
                 type
                     .findMissingRequirement()
                     .or(() -> type.findOptionProblem(options))
-                    .map(
-                        reason ->
-                            "agent %s cannot apply %s faults: %s"
-                                .formatted(agentName, type.getName(), reason))
+                    .map(reason -> describeProblem(type.getName(), reason))
                     .stream())
         .findFirst();
   }

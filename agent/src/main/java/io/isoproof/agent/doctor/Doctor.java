@@ -8,16 +8,12 @@ import io.isoproof.agent.Agent;
 import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.Machine;
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.network.Network;
-import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.DiskSpace;
-import io.isoproof.api.FaultType;
-import io.isoproof.api.NodeFaultType;
 import io.isoproof.history.codec.CompressionLibrary;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.ConnectionHandler;
@@ -27,13 +23,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Examines this machine for fleet runs if {@code configuration} names a coordinator, and otherwise
@@ -42,9 +36,14 @@ import java.util.concurrent.CompletionException;
  * @param directory where runs store their data
  * @param historyBytes the disk space that the planned run's recorders need there, or 0 if unknown
  * @param scratchBytes the disk space that its live checker needs on this machine
+ * @param plannedFaults null without a test file
  */
 public record Doctor(
-    AgentConfiguration configuration, Path directory, long historyBytes, long scratchBytes) {
+    AgentConfiguration configuration,
+    Path directory,
+    long historyBytes,
+    long scratchBytes,
+    @Nullable PlannedFaults plannedFaults) {
   private static final int CAP_SYS_PTRACE = 19;
 
   public List<Finding> examineMachine() {
@@ -55,37 +54,17 @@ public record Doctor(
     findings.add(
         runCheck(
             "plugins", ERROR, () -> String.join(", ", PluginSettings.checkPlugins(configuration))));
-    findings.addAll(
-        configuration.coordinators().isEmpty() ? examineForLocalRuns() : examineForFleetRuns());
+    if (!configuration.coordinators().isEmpty()) {
+      findings.addAll(examineForFleetRuns());
+    }
     findings.add(
         runCheck(
             "node processes",
             configuration.firewall() ? ERROR : WARNING,
             Doctor::checkProcessAccess));
-    findings.addAll(examineNodeFaults());
+    findings.addAll(new FaultExamination(configuration, plannedFaults).examineKinds());
     findings.add(runCheck("disk", ERROR, this::checkDisk));
     findings.add(runCheck("earlier runs", ERROR, this::checkEarlierRuns));
-    return findings;
-  }
-
-  private static List<Finding> examineNodeFaults() {
-    Map<String, StringJoiner> kindsByProblem = new LinkedHashMap<>();
-    StringJoiner availableKinds = new StringJoiner(", ");
-    for (FaultType type : FaultTypes.BUILT_IN) {
-      if (type instanceof NodeFaultType) {
-        type.findMissingRequirement()
-            .ifPresentOrElse(
-                reason ->
-                    kindsByProblem
-                        .computeIfAbsent(reason, _ -> new StringJoiner(", "))
-                        .add(type.getName()),
-                () -> availableKinds.add(type.getName()));
-      }
-    }
-    List<Finding> findings = new ArrayList<>();
-    findings.add(new Finding(Finding.Severity.OK, "node faults", availableKinds.toString()));
-    kindsByProblem.forEach(
-        (problem, kinds) -> findings.add(new Finding(WARNING, kinds.toString(), problem)));
     return findings;
   }
 
@@ -117,25 +96,11 @@ public record Doctor(
     return "the agent can find the servers among its nodes' processes";
   }
 
-  private static List<Finding> examineForLocalRuns() {
-    return List.of(
-        runCheck("partitions", WARNING, Doctor::checkNamespaces),
-        runCheck(
-            "packet loss",
-            WARNING,
-            () -> checkNamespaces() + ", and " + Commands.requireProgram("nft", "nftables")));
-  }
-
-  private static String checkNamespaces() throws IOException {
-    PrivateNamespace.createCommandPrefix();
-    return "local runs use private network namespaces";
-  }
-
   private List<Finding> examineForFleetRuns() {
     List<Finding> findings = new ArrayList<>();
-    findings.add(
-        runCheck(
-            "network faults", configuration.firewall() ? ERROR : WARNING, this::checkFirewall));
+    if (configuration.firewall()) {
+      findings.add(runCheck("firewall", ERROR, this::checkFirewall));
+    }
     findings.add(runCheck("credentials", ERROR, this::checkCredentials));
     if (findings.getLast().severity() != ERROR) {
       for (String address : configuration.coordinators()) {

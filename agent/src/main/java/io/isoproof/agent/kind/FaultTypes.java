@@ -15,6 +15,7 @@ public final class FaultTypes {
   public static final FaultType BANDWIDTH = new BandwidthFault();
   public static final FaultType CLOCK_OFFSET = new ClockOffsetFault();
   public static final FaultType POWER_LOSS = new PowerLossFault();
+  public static final FaultType UPGRADE = new UpgradeFault();
 
   public static final List<FaultType> BUILT_IN =
       List.of(
@@ -29,7 +30,8 @@ public final class FaultTypes {
           POWER_LOSS,
           new DiskStallFault(),
           new DiskFullFault(),
-          new DiskErrorFault());
+          new DiskErrorFault(),
+          UPGRADE);
 
   private FaultTypes() {}
 

@@ -22,6 +22,12 @@ public final class JavaCommand {
    * options and {@code isoproof.*} properties, but not its heap or collector settings.
    */
   public static List<String> createCommand(List<String> javaOptions, List<String> arguments) {
+    return createCommand(javaOptions, MAIN_CLASS, arguments);
+  }
+
+  /** Like {@link #createCommand(List, List)}, for another class on the same class path. */
+  public static List<String> createCommand(
+      List<String> javaOptions, String mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(PROGRAM);
     getJavaOptions().stream()
@@ -30,7 +36,7 @@ public final class JavaCommand {
         .forEach(command::add);
     command.add(JvmRole.formatFileOption("common"));
     command.addAll(javaOptions);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
     command.addAll(arguments);
     return command;
   }

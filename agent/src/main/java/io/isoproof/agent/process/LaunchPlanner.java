@@ -103,6 +103,10 @@ final class LaunchPlanner {
     return new NodeDirectory(runDirectory.resolveNode(name), run.runId());
   }
 
+  NodeVersions getNodeVersions() {
+    return settings.getNodeVersions();
+  }
+
   Duration getStopTimeout(String name) {
     return settings.getStopTimeout(name);
   }

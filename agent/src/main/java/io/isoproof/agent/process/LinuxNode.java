@@ -49,6 +49,7 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   private volatile @Nullable NodeTree startingTree;
 
   private volatile boolean startAborted;
+  private volatile @Nullable String upgradedVersion;
 
   /** Null until this agent incarnation has asked the plugin for it. */
   private @Nullable List<String> stopCommand;
@@ -70,6 +71,7 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
     this.volume = volume;
     exitFile = new ExitFile(context.recordFile().resolveSibling(name + EXIT_FILE_SUFFIX));
     portOwners = new PortOwners(port);
+    upgradedVersion = planner.getNodeVersions().readVersion(name).orElse(null);
     tree =
         findInstance()
             .map(
@@ -478,6 +480,17 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   public Optional<String> findLostClockOffset() {
     return getClockOffsets()
         .findLostOffset(name, isAlive() ? portOwners.findServers(getProcesses()) : List.of());
+  }
+
+  @Override
+  public void setUpgradedVersion(String version) throws IOException {
+    planner.getNodeVersions().writeVersion(name, version);
+    upgradedVersion = version;
+  }
+
+  @Override
+  public Optional<String> findUpgradedVersion() {
+    return Optional.ofNullable(upgradedVersion);
   }
 
   @Override

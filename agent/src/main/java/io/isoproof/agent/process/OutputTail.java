@@ -71,7 +71,8 @@ final class OutputTail {
             .replace(PLACEHOLDER, Texts.takeSuffix(output, ProcessEvent.QUOTED_OUTPUT_LENGTH)),
         event.exitCode(),
         output,
-        event.limitation());
+        event.limitation(),
+        event.version());
   }
 
   private String redactText(String text) {

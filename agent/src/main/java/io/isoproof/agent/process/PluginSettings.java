@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,6 +35,7 @@ public final class PluginSettings {
   private final DatabasePlugin plugin;
 
   private final Map<String, String> localOptions;
+  private final NodeVersions nodeVersions;
 
   /** Why this agent's local options must not be used for connections, or null if they may. */
   private final @Nullable String optionViolation;
@@ -53,6 +55,9 @@ public final class PluginSettings {
   public PluginSettings(
       AgentConfiguration configuration, RunAssignment run, boolean awaitingSecrets) {
     plugin = Plugins.loadPlugin(run.pluginName(), listJars(configuration));
+    nodeVersions =
+        new NodeVersions(
+            configuration.resolveRunDirectory(run.runId()).resolveAgentState(configuration.name()));
     Map<String, String> configured =
         configuration.databaseOptions().getOrDefault(run.pluginName(), Map.of());
 
@@ -261,6 +266,25 @@ public final class PluginSettings {
     return DatabaseHandles.openDatabase(plugin, createCluster(clusterIndex));
   }
 
+  NodeVersions getNodeVersions() {
+    return nodeVersions;
+  }
+
+  /** Returns why this machine cannot apply one of the run's upgrades to a node of the cluster. */
+  public Optional<String> findUpgradeProblem(int clusterIndex) {
+    return publicAssignment
+        .customFaults()
+        .upgradeVersions()
+        .getOrDefault(clusterIndex, Set.of())
+        .stream()
+        .map(
+            version ->
+                NodeVersions.findUpgradeProblem(
+                    plugin, createClusterWithKnownOptions(clusterIndex), version))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
   NodeLauncher createLauncher(String nodeName) throws IOException {
     requireSecrets();
     return createLauncherWithKnownOptions(nodeName);
@@ -268,8 +292,13 @@ public final class PluginSettings {
 
   NodeLauncher createLauncherWithKnownOptions(String nodeName) throws IOException {
     Node node = publicAssignment.getNode(nodeName);
+    Cluster cluster = createClusterWithKnownOptions(publicAssignment.computeClusterIndex(node));
     return plugin
-        .createLauncher(createClusterWithKnownOptions(publicAssignment.computeClusterIndex(node)))
+        .createLauncher(
+            nodeVersions
+                .readVersion(nodeName)
+                .map(version -> NodeVersions.replaceVersion(cluster, version))
+                .orElse(cluster))
         .orElseThrow(
             () ->
                 new IOException(

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param output the end of an exited process's output, from which a plugin tells the cause
  * @param limitation for {@link Kind#READY}, a predicate that says which of the node's exits or exit
  *     codes cannot be judged; null if all can
+ * @param version for a node's readiness or unrequested exit, the version that an upgrade has given
+ *     it, if any
  */
 public record ProcessEvent(
     long id,
@@ -22,7 +24,8 @@ public record ProcessEvent(
     String description,
     @Nullable Integer exitCode,
     String output,
-    @Nullable String limitation) {
+    @Nullable String limitation,
+    @Nullable String version) {
 
   /** How much of the end of {@code output} an exit's {@code description} quotes. */
   public static final int QUOTED_OUTPUT_LENGTH = 600;

@@ -209,6 +209,15 @@ public interface ProcessControl {
   /** Returns the end of the latest incarnation's output, without secrets. */
   String readLastOutput();
 
+  /** Durably makes each later start of a node use {@code version}. */
+  default void setUpgradedVersion(String version) throws IOException {
+    throw new IOException("only a node has a version");
+  }
+
+  default Optional<String> findUpgradedVersion() {
+    return Optional.empty();
+  }
+
   /** Returns {@link ProcessRecord#createStatus} with the current measurements and redactions. */
   ProcessStatus describeProcess(ProcessRecord record);
 }

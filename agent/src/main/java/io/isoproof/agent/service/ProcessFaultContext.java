@@ -49,6 +49,12 @@ public final class ProcessFaultContext implements FaultContext {
     return ((ProcessFaultContext) context).process.getControl();
   }
 
+  /** Returns whether the fault has stopped or suspended its node, and has not yet released it. */
+  public static boolean holdsNode(FaultContext context) {
+    ProcessRecord record = ((ProcessFaultContext) context).process.getRecord();
+    return record.faultIds().contains(context.getFaultId());
+  }
+
   /** Runs a built-in kind's {@code transition} while the process neither stops nor starts. */
   public static String runExclusively(FaultContext context, Transition transition)
       throws IOException {

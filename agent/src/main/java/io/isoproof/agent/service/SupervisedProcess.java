@@ -231,8 +231,13 @@ final class SupervisedProcess {
       return process;
     }
     lastEventId = Math.max(lastEventId + 1, clockMillis.getAsLong());
+    String version =
+        kind == Kind.READY || kind.isUnrequestedExit()
+            ? control.findUpgradedVersion().orElse(null)
+            : null;
     return process.withEvent(
-        new ProcessEvent(lastEventId, !adopting, kind, description, exitCode, output, limitation));
+        new ProcessEvent(
+            lastEventId, !adopting, kind, description, exitCode, output, limitation, version));
   }
 
   /** Changes the state even if the disk is full, because healing and sealing must go on. */

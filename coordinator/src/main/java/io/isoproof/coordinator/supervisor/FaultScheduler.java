@@ -66,6 +66,7 @@ public final class FaultScheduler {
   private final Map<String, Long> contactMillisByNode = new HashMap<>();
   private final Throttle planningThrottle;
   private final SkippedKinds skippedKinds;
+  private final UpgradeSequence upgrades;
 
   /** The faults that were started, skipped or missed. */
   private final BitSet handledIndexes = new BitSet();
@@ -93,6 +94,7 @@ public final class FaultScheduler {
             effects,
             new FaultLog.Timeouts(context.getTimeouts().heal(), context.getTimeouts().recovery()),
             loggedFaults.stream().filter(fault -> !isResumable(fault, predecessorLog)).toList());
+    upgrades = new UpgradeSequence(schedule, handledIndexes::get, faultLog);
     resolver =
         new FaultResolver(
             context,
@@ -113,7 +115,12 @@ public final class FaultScheduler {
     }
     for (FaultSkipped skip : predecessorLog.getSkippedFaults()) {
       handledIndexes.set(skip.faultId() - 1);
-      skippedKinds.recordSkip(schedule.get(skip.faultId() - 1).specification());
+      ScheduledFault skipped = schedule.get(skip.faultId() - 1);
+      if (skipped.skippable()) {
+        skippedKinds.recordSkip(skipped.specification());
+      } else {
+        upgrades.recordSkip(skip.faultId() - 1);
+      }
     }
     context
         .loop()
@@ -208,7 +215,15 @@ public final class FaultScheduler {
     for (int index = handledIndexes.nextClearBit(0);
         index < schedule.size() && schedule.get(index).startMillis() <= elapsedMillis;
         index = handledIndexes.nextClearBit(index + 1)) {
-      if (tryStartFault(index, elapsedMillis - schedule.get(index).startMillis())) {
+      if (upgrades.hasEndedBefore(index)) {
+        upgrades.recordSkip(index);
+        handledIndexes.set(index);
+        skipFault(
+            resolver.resolveFault(index + 1, selectFault(index), List.of(), List.of()).intent(),
+            "the upgrade has ended at a stuck step");
+      } else if (!upgrades.isWaiting(index)
+          && tryStartFault(
+              index, elapsedMillis - upgrades.resolveStartMillis(index, elapsedMillis))) {
         primarySearchByIndex.remove(index);
         handledIndexes.set(index);
       }
@@ -451,7 +466,9 @@ public final class FaultScheduler {
 
   private void planFault(int index, long scheduledMillis) {
     Optional<List<String>> primaries = pollPrimaries(index);
-    if (primaries.isPresent() && faultLog.findInheritedIntent(index + 1).isEmpty()) {
+    if (primaries.isPresent()
+        && !upgrades.isWaiting(index)
+        && faultLog.findInheritedIntent(index + 1).isEmpty()) {
       ScheduledFault fault = schedule.get(index);
       List<FaultRecord> endingFaults =
           isSkippable(fault)

@@ -241,7 +241,8 @@ final class NodeObserver {
             transition.stopUnobserved(),
             null,
             transition.declarable(),
-            event.limitation());
+            event.limitation(),
+            event.version());
     if (timeline.addChange(change)) {
       printChange(change);
       if (event.kind() == ProcessEvent.Kind.STOPPED) {
@@ -351,6 +352,7 @@ final class NodeObserver {
               false,
               state == NodeState.UNOBSERVED ? observation.seenAgentMillis : null,
               false,
+              null,
               null);
       observation.inherited = false;
       timeline.addChange(change);

@@ -29,6 +29,7 @@ final class SimulatedProcessControl implements ProcessControl {
 
   private final SimulatedMachine machine;
   private final SimulatedRun run;
+  private String upgradedVersion;
   private ProcessRecord storedRecord;
   private SimulatedProcess process;
   private Consumer<String> lineConsumer;
@@ -263,5 +264,18 @@ final class SimulatedProcessControl implements ProcessControl {
   @Override
   public ProcessStatus describeProcess(ProcessRecord record) {
     return record.createStatus(process.pid, process.getCpuMillis(), 0);
+  }
+
+  @Override
+  public void setUpgradedVersion(String version) throws IOException {
+    if (machine.diskFull) {
+      throw new IOException("No space left on device");
+    }
+    upgradedVersion = version;
+  }
+
+  @Override
+  public Optional<String> findUpgradedVersion() {
+    return Optional.ofNullable(upgradedVersion);
   }
 }

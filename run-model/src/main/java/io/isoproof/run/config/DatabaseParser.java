@@ -102,7 +102,7 @@ final class DatabaseParser {
       clusterOptions.add(new HashMap<>(database.resolveOptions(index)));
       clusterOptions.getLast().putAll(localOptions);
     }
-    FaultCatalog catalog = new FaultCatalog();
+    FaultCatalog catalog = new FaultCatalog(new UpgradePlanner(plugin, clusterOptions));
     Consumer<NodeFaultType> addType = type -> catalog.addType(type, clusterOptions, !usesFleet);
     parseKey("options", () -> plugin.getFaultTypes(database.options()).forEach(addType));
     parseKey("plugin-jars", () -> Plugins.loadFaultTypes(pluginJars).forEach(addType));

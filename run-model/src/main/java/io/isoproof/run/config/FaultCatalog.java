@@ -20,6 +20,15 @@ final class FaultCatalog {
 
   private final List<FaultType> types = new ArrayList<>(FaultTypes.BUILT_IN);
   private final Map<String, String> problemsByKind = new HashMap<>();
+  private final UpgradePlanner upgradePlanner;
+
+  FaultCatalog(UpgradePlanner upgradePlanner) {
+    this.upgradePlanner = upgradePlanner;
+  }
+
+  UpgradePlanner getUpgradePlanner() {
+    return upgradePlanner;
+  }
 
   /** Parses {@code database.command-faults}, and returns the effect of each kind. */
   static Map<String, FaultEffect> parseCommandFaults(List<YamlValue> entries) {

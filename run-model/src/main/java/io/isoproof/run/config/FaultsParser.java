@@ -1,6 +1,7 @@
 package io.isoproof.run.config;
 
 import io.isoproof.agent.fault.PartitionShape;
+import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultParameter;
 import io.isoproof.api.FaultType;
 import io.isoproof.api.NodeFaultType;
@@ -96,7 +97,7 @@ final class FaultsParser {
             interval,
             duration,
             section.getList("schedule").stream()
-                .map(entry -> parseScheduledFault(entry, duration))
+                .flatMap(entry -> parseScheduledFaults(entry, duration, interval).stream())
                 .toList(),
             defaultKinds,
             section.getInteger("concurrency", 1, MAX_CONCURRENCY, 1));
@@ -118,14 +119,29 @@ final class FaultsParser {
   }
 
   private FaultSpecification parseRandomFault(YamlValue entry) {
-    return parseFault(
+    YamlMapping fault =
         entry.isMapping()
             ? entry.asMapping(faultKeys)
-            : new YamlMapping(entry, Map.of("kind", entry)));
+            : new YamlMapping(entry, Map.of("kind", entry));
+    if (parseType(fault).equals(FaultTypes.UPGRADE)) {
+      throw fault.createError(
+          "kind", "an upgrade happens once. Move it to faults.schedule, with 'at' and 'version'.");
+    }
+    return parseFault(fault);
   }
 
-  private ScheduledFault parseScheduledFault(YamlValue entry, Duration defaultDuration) {
-    YamlMapping fault = entry.asMapping(scheduledFaultKeys);
+  private List<ScheduledFault> parseScheduledFaults(
+      YamlValue entry, Duration defaultDuration, Duration interval) {
+    YamlMapping mapping = entry.asMapping(scheduledFaultKeys);
+    ScheduledFault fault = parseScheduledFault(mapping, defaultDuration);
+    return fault.specification().hasType(FaultTypes.UPGRADE)
+        ? catalog
+            .getUpgradePlanner()
+            .planSteps(mapping, fault, listNames(TargetRole.DATABASE), interval, runDuration)
+        : List.of(fault);
+  }
+
+  private ScheduledFault parseScheduledFault(YamlMapping fault, Duration defaultDuration) {
     Duration start = fault.requireValue("at").parseText(Quantities::parseDuration);
     FaultSpecification specification = parseFault(fault);
     if (start.compareTo(runDuration) >= 0 && specification.role() == TargetRole.DATABASE) {
@@ -141,9 +157,13 @@ final class FaultsParser {
         fault.getBoolean("skippable", false));
   }
 
-  private FaultSpecification parseFault(YamlMapping fault) {
+  private FaultType parseType(YamlMapping fault) {
     List<String> kinds = listKinds(_ -> true);
-    FaultType type = types.get(kinds.indexOf(fault.requireValue("kind").asChoice(kinds)));
+    return types.get(kinds.indexOf(fault.requireValue("kind").asChoice(kinds)));
+  }
+
+  private FaultSpecification parseFault(YamlMapping fault) {
+    FaultType type = parseType(fault);
     TargetRole role = fault.getConstant("role", TargetRole.DATABASE);
     if (!role.supportsType(type)) {
       throw fault.createError(
@@ -201,7 +221,9 @@ final class FaultsParser {
     if (type instanceof NodeFaultType nodeType && nodeType.targetsPrimaries()) {
       return TargetSelector.PRIMARIES;
     }
-    return fault.dividesTargets() ? TargetSelector.ALL : TargetSelector.ANY;
+    return fault.dividesTargets() || type.equals(FaultTypes.UPGRADE)
+        ? TargetSelector.ALL
+        : TargetSelector.ANY;
   }
 
   private List<String> listKinds(Predicate<FaultType> filter) {
@@ -211,6 +233,9 @@ final class FaultsParser {
   private Map<String, String> parseParameters(YamlMapping fault, FaultType type) {
     Map<String, String> values = new HashMap<>();
     for (FaultParameter parameter : type.getParameters()) {
+      if (parameter instanceof FaultParameter.Identifier) {
+        var _ = fault.requireValue(parameter.name());
+      }
       values.put(
           parameter.name(),
           fault
@@ -237,10 +262,20 @@ final class FaultsParser {
       case FaultParameter.Choice choice -> value.asChoice(choice.values());
       case FaultParameter.IntegerRange range ->
           Integer.toString(value.asInteger(range.minimum(), range.maximum()));
+      case FaultParameter.Identifier _ -> parseIdentifier(value);
       case FaultParameter.DurationRange range -> parseDurationParameter(value, range);
       case FaultParameter.SignedDuration _ ->
           Quantities.formatMillis(value.parseText(Quantities::parseSignedMillis));
     };
+  }
+
+  private static String parseIdentifier(YamlValue value) {
+    if (!FaultParameter.Identifier.isValid(value.asText())) {
+      throw value.createError(
+          "expected one word of letters, digits, '.', '_', '+' and '-', not '%s'."
+              .formatted(value.asText()));
+    }
+    return value.asText();
   }
 
   private static String parseDurationParameter(

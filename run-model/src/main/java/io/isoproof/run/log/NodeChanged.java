@@ -1,5 +1,6 @@
 package io.isoproof.run.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     that exit normal
  * @param limitation for {@link NodeState#UP}, a predicate that says which of the node's exits or
  *     exit codes cannot be judged; null if all can
+ * @param version the version that an upgrade gave to the server which became ready or exited
  */
 public record NodeChanged(
     long timeMillis,
@@ -33,7 +35,8 @@ public record NodeChanged(
     boolean stopUnobserved,
     @Nullable Long agentClockMillis,
     boolean declarable,
-    @Nullable String limitation)
+    @Nullable String limitation,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String version)
     implements ControlRecord {
   public NodeChanged(
       long timeMillis,
@@ -58,6 +61,7 @@ public record NodeChanged(
         false,
         null,
         false,
+        null,
         null);
   }
 

@@ -124,6 +124,17 @@ public final class NodeTimeline {
     return intervals;
   }
 
+  /** Returns {@code initialVersion}, and then each upgraded version that the node has run. */
+  public List<String> listVersions(String node, String initialVersion) {
+    List<String> versions = new ArrayList<>(List.of(initialVersion));
+    for (NodeChanged change : listObserved(node)) {
+      if (change.version() != null && !change.version().equals(versions.getLast())) {
+        versions.add(change.version());
+      }
+    }
+    return versions;
+  }
+
   /** Returns the intervals in which a node was stopped or unobserved, by their start. */
   public List<NodeInterval> listInterruptions() {
     return observedByNode.keySet().stream()

@@ -7,13 +7,18 @@ import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.FaultEffect;
 import io.isoproof.api.Node;
+import io.isoproof.api.PluginOption;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The part of a {@link RunManifest} that all coordinators of a run share. */
 public record RunDescription(String runId, TestConfiguration configuration, Placement placement) {
@@ -25,11 +30,9 @@ public record RunDescription(String runId, TestConfiguration configuration, Plac
   /** Like {@link #createAssignment(Map)}, for a fleet's agents. */
   public RunAssignment createAssignment(
       Map<String, String> options, List<OptionRequirement> optionRequirements) {
+    List<ScheduledFault> schedule = configuration.generateSchedule();
     List<String> kinds =
-        configuration.generateSchedule().stream()
-            .map(fault -> fault.specification().kind())
-            .distinct()
-            .toList();
+        schedule.stream().map(fault -> fault.specification().kind()).distinct().toList();
     return new RunAssignment(
         configuration.database().plugin(),
         new Cluster(runId, listNodes(), options),
@@ -41,17 +44,32 @@ public record RunDescription(String runId, TestConfiguration configuration, Plac
         kinds.stream().anyMatch(FaultTypes::requiresVolume)
             ? configuration.database().volumeBytes()
             : 0,
-        listCustomFaults());
+        listCustomFaults(schedule));
   }
 
-  private CustomFaults listCustomFaults() {
+  private CustomFaults listCustomFaults(List<ScheduledFault> schedule) {
     Map<String, FaultEffect> effectsByKind = new TreeMap<>();
     configuration
         .faults()
         .streamFaults()
         .filter(fault -> FaultTypes.findBuiltInType(fault.kind()).isEmpty())
         .forEach(fault -> effectsByKind.put(fault.kind(), fault.effect()));
-    return new CustomFaults(effectsByKind, configuration.timeouts().heal());
+    return new CustomFaults(
+        effectsByKind, configuration.timeouts().heal(), listUpgradeVersions(schedule));
+  }
+
+  /** Returns the versions of the upgrades in {@code schedule}, by cluster index. */
+  public static Map<Integer, Set<String>> listUpgradeVersions(List<ScheduledFault> schedule) {
+    Map<Integer, Set<String>> versionsByCluster = new TreeMap<>();
+    for (ScheduledFault scheduled : schedule) {
+      FaultSpecification fault = scheduled.specification();
+      if (fault.hasType(FaultTypes.UPGRADE)) {
+        versionsByCluster
+            .computeIfAbsent(fault.computeClusterIndex(), _ -> new TreeSet<>())
+            .add(fault.parameters().get(PluginOption.VERSION));
+      }
+    }
+    return versionsByCluster;
   }
 
   private List<Node> listNodes() {

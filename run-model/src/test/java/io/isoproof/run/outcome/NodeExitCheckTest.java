@@ -127,6 +127,7 @@ class NodeExitCheckTest {
             true,
             null,
             false,
+            null,
             null);
     assertThat(evaluateCheck(stop, createChange(NodeState.UP, 2L, false)))
         .isEqualTo(

@@ -200,6 +200,10 @@ class NetworkFaultTest {
           new AgentRequest.ApplyFault(1, createPacketLoss(List.of(CLIENTS_TO_N1), 30), LONG_LEASE);
       assertThat(agent.expectState(request, FaultStatus.State.NO_EFFECT).detail())
           .contains("nftables");
+      assertThat(Commands.runCommand(agent.createCommand("doctor"), ""))
+          .containsPattern("ok +network faults +partition\\n")
+          .containsPattern("warning +packet-loss, delay, bandwidth .* package nftables")
+          .containsPattern("ok +mongodb faults +step-down");
     }
   }
 

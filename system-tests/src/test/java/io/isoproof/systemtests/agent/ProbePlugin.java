@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ public final class ProbePlugin implements DatabasePlugin {
             "test ! -e corrupt && exec SERVER"),
         PluginOption.ofChoice("stop-seconds", "The stop timeout", "20", "1"),
         PluginOption.ofText("crash-pattern", "Matches a crash report", null),
+        PluginOption.ofText("version", "Each start appends it to the file versions", null),
         PluginOption.ofSecret("password", "Passed on the command line"),
         PluginOption.ofChoice(
             "style", "How the node runs", "foreground", "service", "scripted", "unprivileged"),
@@ -132,7 +134,15 @@ public final class ProbePlugin implements DatabasePlugin {
     }
 
     @Override
-    public NodeCommand prepareStart(Node node, Path directory, boolean firstStart) {
+    public NodeCommand prepareStart(Node node, Path directory, boolean firstStart)
+        throws IOException {
+      if (cluster.options().containsKey("version")) {
+        Files.writeString(
+            directory.resolve("versions"),
+            cluster.getOption("version") + "\n",
+            StandardOpenOption.CREATE,
+            StandardOpenOption.APPEND);
+      }
       if (Files.exists(directory.resolve("reject-password"))) {
         throw new IllegalStateException("rejected " + cluster.getOption("password"));
       }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** The options that have the same meaning in each plugin. */
 public final class CommonOptions {
-  public static final String VERSION = "version";
+  public static final String VERSION = PluginOption.VERSION;
   public static final String INSTALLATION_DIRECTORY = "installation-directory";
   public static final String SERVER_ARGUMENTS = "server-arguments";
   public static final String CONNECTION_PARAMETERS = "connection-parameters";

@@ -1,9 +1,11 @@
 package io.isoproof.databases.external;
 
 import io.isoproof.api.Cluster;
+import io.isoproof.api.FaultParameter;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
+import io.isoproof.api.PluginOption;
 import io.isoproof.api.support.NodeVariables;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,6 +52,12 @@ record CommandLauncher(Cluster cluster) implements NodeLauncher {
       throw new IllegalArgumentException(
           "option 'volatile-files' expands only %s, and no glob or other variable, but is '%s'"
               .formatted(NODE_VARIABLE, volatileFiles));
+    }
+    String version = options.get(PluginOption.VERSION);
+    // It arrives over the network, and a command may use it in a path.
+    if (version != null && !FaultParameter.Identifier.isValid(version)) {
+      throw new IllegalArgumentException(
+          "option 'version' must be one word such as 3.5.1-rc2, not '%s'".formatted(version));
     }
     CommandLauncher launcher = new CommandLauncher(cluster);
     // Each of these throws for an invalid option.
@@ -139,7 +147,9 @@ record CommandLauncher(Cluster cluster) implements NodeLauncher {
     List<String> command = new ArrayList<>(List.of("env"));
     NodeVariables.createVariables(cluster.runId(), cluster.nodes(), node)
         .forEach((name, value) -> command.add(name + "=" + value));
-
+    if (cluster.options().containsKey(PluginOption.VERSION)) {
+      command.add("ISOPROOF_VERSION=" + cluster.getOption(PluginOption.VERSION));
+    }
     command.addAll(shell);
     // After a trailing blank line, bash would not replace itself.
     command.add(cluster.getOption(optionName).stripTrailing());

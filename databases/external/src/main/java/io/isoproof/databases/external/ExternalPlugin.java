@@ -56,6 +56,8 @@ public final class ExternalPlugin implements DatabasePlugin {
             ProgramFeatures.OPTION,
             "The client program's further operations: key-range, secondary-index, pause",
             null),
+        PluginOption.ofText(
+            PluginOption.VERSION, "The initial ISOPROOF_VERSION of the nodes' commands", null),
         PluginOption.ofText(SETTINGS, "Any text for the client program", ""),
         PluginOption.ofText(
             ExitRules.NORMAL_EXIT_CODES,
@@ -149,6 +151,14 @@ public final class ExternalPlugin implements DatabasePlugin {
   @Override
   public List<NodeFaultType> getFaultTypes(Map<String, String> options) {
     return ProgramFault.listFaults(options);
+  }
+
+  @Override
+  public Optional<String> findUpgradeProblem(Map<String, String> options, String version) {
+    return options.containsKey(PluginOption.VERSION)
+        ? Optional.empty()
+        : Optional.of(
+            "the option version is not set. Set it to the initial version, and make start-command run the server of $ISOPROOF_VERSION");
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.isoproof.databases.external;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
@@ -27,6 +28,17 @@ class CommandLauncherTest {
 
     assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
         .isEqualTo(process.pid() + "\n");
+  }
+
+  @Test
+  void commandGetsTheVersionWhichCannotNameAnotherDirectory() throws Exception {
+    String script = "echo $ISOPROOF_VERSION";
+    var command =
+        (NodeCommand.Foreground) prepareStart(Map.of("start-command", script, "version", "2.1"));
+
+    assertThat(new ProcessBuilder(command.arguments()).start().getInputStream()).hasContent("2.1");
+    assertThatThrownBy(() -> prepareStart(Map.of("start-command", script, "version", "../2")))
+        .hasMessageContaining("option 'version' must be one word");
   }
 
   @Test

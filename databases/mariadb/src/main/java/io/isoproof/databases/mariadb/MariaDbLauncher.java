@@ -49,6 +49,11 @@ record MariaDbLauncher(Cluster cluster, Installation installation) implements No
   }
 
   @Override
+  public void checkInstallation() throws IOException {
+    installation.checkUpgradeProgram("sbin/mariadbd");
+  }
+
+  @Override
   public NodeCommand prepareStart(Node node, Path directory, boolean firstStart)
       throws IOException {
     List<String> command =

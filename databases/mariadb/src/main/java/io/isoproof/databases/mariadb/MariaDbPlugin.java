@@ -133,6 +133,15 @@ public final class MariaDbPlugin implements DatabasePlugin {
   }
 
   @Override
+  public Optional<String> findUpgradeProblem(Map<String, String> options, String version) {
+    return Installation.findUpgradeProblem(
+        options,
+        version,
+        List::equals,
+        "another release series of MariaDB needs mariadb-upgrade, which the plugin does not run");
+  }
+
+  @Override
   public Database openDatabase(Cluster cluster) {
     CommonOptions.requireConnectionParameters(cluster, MariaDbDialect.FIXED_PARAMETERS);
     return new SqlDatabase(

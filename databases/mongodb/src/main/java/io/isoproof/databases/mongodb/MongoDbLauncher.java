@@ -37,6 +37,11 @@ final class MongoDbLauncher implements NodeLauncher {
   }
 
   @Override
+  public void checkInstallation() throws IOException {
+    installation.checkUpgradeProgram("bin/mongod");
+  }
+
+  @Override
   public NodeCommand prepareStart(Node node, Path directory, boolean firstStart)
       throws IOException {
     Path keyFile =

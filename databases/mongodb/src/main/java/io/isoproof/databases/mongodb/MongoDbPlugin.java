@@ -11,11 +11,13 @@ import io.isoproof.api.ReadPattern;
 import io.isoproof.api.StatementFormatter;
 import io.isoproof.api.support.WipeFault;
 import io.isoproof.databases.common.CommonOptions;
+import io.isoproof.databases.common.Installation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Tests MongoDB's multi-document transactions. Each key is one document with an array. */
 public final class MongoDbPlugin implements DatabasePlugin {
@@ -96,6 +98,37 @@ public final class MongoDbPlugin implements DatabasePlugin {
         new MoveChunkFault(),
         new RemoveMemberFault(),
         new WipeFault(RemoveMemberFault::findShardingProblem));
+  }
+
+  /** The feature compatibility version stays the initial one, so a node can also go back to it. */
+  @Override
+  public Optional<String> findUpgradeProblem(Map<String, String> options, String version) {
+    return Installation.findUpgradeProblem(
+        options,
+        version,
+        MongoDbPlugin::canOpenData,
+        "MongoDB opens only data of its own release series and of the previous one");
+  }
+
+  /** Each argument is a major and a minor number. The major series are 4.0, 4.2, 4.4, 5.0, 6.0. */
+  private static boolean canOpenData(List<Integer> data, List<Integer> server) {
+    int majorStep = server.getFirst() - data.getFirst();
+    int minorStep = server.getLast() - data.getLast();
+    return majorStep == 0
+        ? minorStep >= 0 && minorStep <= 2
+        : majorStep == 1 && server.getLast() == 0 && (data.getFirst() > 4 || data.getLast() >= 4);
+  }
+
+  /** A router exits if a config server or a shard has an older version. */
+  @Override
+  public List<Integer> getUpgradeOrder(Map<String, String> options, int nodeCount) {
+    int routerCount =
+        CommonOptions.parseInteger(SHARDS, options.getOrDefault(SHARDS, "0"), 0) == 0
+            ? 0
+            : CommonOptions.parseInteger(ROUTERS, options.getOrDefault(ROUTERS, "1"), 1);
+    return IntStream.range(0, nodeCount)
+        .mapToObj(step -> (step + routerCount) % nodeCount)
+        .toList();
   }
 
   @Override

@@ -32,6 +32,11 @@ record PostgreSqlLauncher(Cluster cluster, Installation installation) implements
   }
 
   @Override
+  public void checkInstallation() throws IOException {
+    installation.checkUpgradeProgram("bin/postgres");
+  }
+
+  @Override
   public NodeCommand prepareStart(Node node, Path directory, boolean firstStart)
       throws IOException {
     int replicaCount = cluster.nodes().size() - 1;

@@ -88,6 +88,15 @@ public final class PostgreSqlPlugin implements DatabasePlugin {
   }
 
   @Override
+  public Optional<String> findUpgradeProblem(Map<String, String> options, String version) {
+    return Installation.findUpgradeProblem(
+        options,
+        version,
+        (initial, next) -> initial.getFirst().equals(next.getFirst()),
+        "PostgreSQL opens only data of its own major version");
+  }
+
+  @Override
   public Database openDatabase(Cluster cluster) {
     boolean readFromReplicas = cluster.getOption(READ_FROM).equals("all");
     if (readFromReplicas && cluster.getOption(SqlOptions.ISOLATION).equals("serializable")) {

@@ -1,0 +1,45 @@
+package io.isoproof.agent.kind;
+
+import io.isoproof.agent.service.ProcessFaultContext;
+import io.isoproof.api.FaultContext;
+import io.isoproof.api.FaultEffect;
+import io.isoproof.api.FaultParameter;
+import io.isoproof.api.NodeFaultType;
+import io.isoproof.api.PluginOption;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+
+/** One step of a rolling upgrade: stops a node cleanly, and changes the version of its starts. */
+final class UpgradeFault implements NodeFaultType {
+  @Override
+  public String getName() {
+    return "upgrade";
+  }
+
+  @Override
+  public FaultEffect getEffect() {
+    return FaultEffect.STOPS_NODE;
+  }
+
+  @Override
+  public List<FaultParameter> getParameters() {
+    return List.of(new FaultParameter.Identifier(PluginOption.VERSION));
+  }
+
+  @Override
+  public String applyFault(FaultContext context) throws IOException {
+    return context.stopNode();
+  }
+
+  /** An undo precedes the start even if the agent dies, so a stopped node is always upgraded. */
+  @Override
+  public String undoFault(FaultContext context) throws IOException {
+    if (!ProcessFaultContext.holdsNode(context)) {
+      return "";
+    }
+    String version = Objects.requireNonNull(context.getParameters().get(PluginOption.VERSION));
+    ProcessFaultContext.getControl(context).setUpgradedVersion(version);
+    return "has version " + version;
+  }
+}

@@ -1,0 +1,86 @@
+package io.isoproof.coordinator.supervisor;
+
+import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.coordinator.fault.FaultLog;
+import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultState;
+import io.isoproof.run.schedule.FaultSpecification;
+import io.isoproof.run.schedule.ScheduledFault;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+
+/**
+ * Keeps a rolling upgrade to one node at a time. A step waits until its cluster's previous one is
+ * healed, and a late step keeps its duration. A stuck step ends the upgrade. Owned by the event
+ * loop.
+ */
+final class UpgradeSequence {
+  private final List<ScheduledFault> schedule;
+  private final IntPredicate isHandled;
+  private final FaultLog faultLog;
+  private final Set<Integer> skippedIndexes = new HashSet<>();
+
+  /** For each step's index in the schedule, that of the previous step, or -1. */
+  private final Map<Integer, Integer> previousIndexByIndex = new HashMap<>();
+
+  private final Map<Integer, Long> startMillisByIndex = new HashMap<>();
+
+  /** {@code isHandled} tells whether the fault at an index was started, or will never start. */
+  UpgradeSequence(List<ScheduledFault> schedule, IntPredicate isHandled, FaultLog faultLog) {
+    this.schedule = schedule;
+    this.isHandled = isHandled;
+    this.faultLog = faultLog;
+    Map<Integer, Integer> lastIndexByCluster = new HashMap<>();
+    for (int index = 0; index < schedule.size(); index++) {
+      FaultSpecification fault = schedule.get(index).specification();
+      if (fault.hasType(FaultTypes.UPGRADE)) {
+        previousIndexByIndex.put(index, lastIndexByCluster.getOrDefault(fault.cluster(), -1));
+        lastIndexByCluster.put(fault.cluster(), index);
+      }
+    }
+  }
+
+  /** Returns whether the fault at {@code index} is a step that must wait for the previous one. */
+  boolean isWaiting(int index) {
+    int previousIndex = previousIndexByIndex.getOrDefault(index, -1);
+    return previousIndex >= 0
+        && (!isHandled.test(previousIndex)
+            || findOpenFault(previousIndex)
+                .filter(fault -> !fault.isStuckOnlyOnLostMachines())
+                .isPresent());
+  }
+
+  /** Returns whether the fault at {@code index} is a step after one that is or was stuck. */
+  boolean hasEndedBefore(int index) {
+    int previousIndex = previousIndexByIndex.getOrDefault(index, -1);
+    return previousIndex >= 0
+        && (skippedIndexes.contains(previousIndex)
+            || findOpenFault(previousIndex)
+                .filter(fault -> fault.state() == FaultState.STUCK)
+                .filter(fault -> !fault.isStuckOnlyOnLostMachines())
+                .isPresent());
+  }
+
+  void recordSkip(int index) {
+    skippedIndexes.add(index);
+  }
+
+  private Optional<FaultRecord> findOpenFault(int index) {
+    return faultLog.listOpenFaults().stream().filter(fault -> fault.id() == index + 1).findFirst();
+  }
+
+  /** Returns the start of the fault at {@code index}, which is due at {@code elapsedMillis}. */
+  long resolveStartMillis(int index, long elapsedMillis) {
+    long plannedMillis = schedule.get(index).startMillis();
+    if (!previousIndexByIndex.containsKey(index)) {
+      return plannedMillis;
+    }
+    boolean isLate = elapsedMillis - plannedMillis > FaultLog.MAX_TOLERATED_LATENESS_MILLIS;
+    return startMillisByIndex.computeIfAbsent(index, _ -> isLate ? elapsedMillis : plannedMillis);
+  }
+}
