@@ -23,6 +23,7 @@
   </header>
   @template.problems(report = report)
   @template.incidents(rows = report.listIncidentRows(), proofLink = path -> path.replace(ProofFile.DIRECTORY + "/", HtmlReport.FILE_NAME + "#" + ProofFile.DIRECTORY + "/"))
+  @template.knownAnomalies(rows = report.listKnownAnomalyRows())
   @if(!report.listProofFiles().isEmpty())
     <section id="anomalies">
       <h2>Anomalies</h2>

@@ -5,6 +5,7 @@
 @template.layout(title = page.report().formatOutcome() + ": " + page.getName(), generator = "isoproof", content = @`
   @template.summary(page = page)
   @template.incidents(rows = page.report().listIncidentRows(), proofLink = path -> "#" + path)
+  @template.knownAnomalies(rows = page.report().listKnownAnomalyRows())
   @if(!page.anomalies().isEmpty())
     <section id="anomalies">
       <h2>Anomalies</h2>

@@ -1,5 +1,6 @@
 package io.isoproof.checker;
 
+import io.isoproof.checker.count.AnomalyPattern;
 import io.isoproof.proof.AnomalyType;
 import java.util.List;
 import java.util.SortedMap;
@@ -26,4 +27,9 @@ public record AnomalyCount(
     long count,
     boolean exact,
     long intervalSeconds,
-    SortedMap<Long, Long> countsBySecond) {}
+    SortedMap<Long, Long> countsBySecond) {
+  /** Returns the narrowest pattern that covers these anomalies. */
+  public AnomalyPattern describePattern() {
+    return AnomalyPattern.describeEdges(type, edgeKinds);
+  }
+}

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the counts of inference and of the cycle search, and reconciles them with the proofs.
@@ -34,7 +35,8 @@ record AnomalyCounter(
     Inference inference,
     CycleCounter cycles,
     TransactionOrigins origins,
-    ClusterMap clusters) {
+    ClusterMap clusters,
+    @Nullable KnownAnomalyCheck knownCheck) {
   private static final Comparator<AnomalyCount> ORDER =
       Comparator.comparing(AnomalyCount::type)
           .thenComparing(AnomalyCount::unit)
@@ -42,7 +44,11 @@ record AnomalyCounter(
           .thenComparingInt(AnomalyCount::clusterIndex)
           .thenComparing(AnomalyCount::node, Comparator.nullsLast(Comparator.naturalOrder()));
 
-  private record ClusterType(int clusterIndex, AnomalyType type) {}
+  private record ClusterType(int clusterIndex, AnomalyType type, boolean isKnown) {}
+
+  boolean isCovered(Proof proof) {
+    return knownCheck != null && knownCheck.isCovered(proof);
+  }
 
   /** Returns the totals so far, without the cycles that may rest on a predicted order. */
   Map<AnomalyType, Long> sumByType() {
@@ -71,17 +77,25 @@ record AnomalyCounter(
     cycles.addCountsTo(counted);
     List<AnomalyCount> counts = new ArrayList<>();
     Set<ClusterType> coveredTypes = new HashSet<>();
-    for (AnomalyHistograms.Group group : counted.listGroups()) {
-      if (isConfirmed(group, proofs.keySet(), provenClusters)) {
-        counts.add(createCount(group, isComplete && isExact(group)));
-        coveredTypes.add(new ClusterType(group.clusterIndex(), group.category().type()));
-      }
+    List<AnomalyHistograms.Group> groups = new ArrayList<>(counted.listGroups());
+    groups.removeIf(group -> !isConfirmed(group, proofs.keySet(), provenClusters));
+    if (knownCheck != null) {
+      groups = knownCheck.replaceLongCycles(groups, new AnomalyHistograms(origins));
+    }
+    for (AnomalyHistograms.Group group : groups) {
+      counts.add(createCount(group, isComplete && isExact(group)));
+      coveredTypes.add(
+          new ClusterType(
+              group.clusterIndex(),
+              group.category().type(),
+              knownCheck != null && knownCheck.isCovered(group.category())));
     }
     AnomalyHistograms uncounted = new AnomalyHistograms(origins);
     for (Proof proof : allProofs) {
       long writer = selectWriter(proof);
       if (coveredTypes.add(
-          new ClusterType(Math.max(0, clusters.findCluster(writer)), proof.type()))) {
+          new ClusterType(
+              Math.max(0, clusters.findCluster(writer)), proof.type(), isCovered(proof)))) {
         uncounted.addAnomaly(createCategory(proof), writer);
       }
     }

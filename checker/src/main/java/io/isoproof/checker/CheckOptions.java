@@ -1,6 +1,7 @@
 package io.isoproof.checker;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.isoproof.checker.count.AnomalyPattern;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
@@ -21,6 +22,8 @@ import java.util.function.Consumer;
  * @param scratchDirectory where scratch files are created; they never outlive the process
  * @param anomalyListener receives verified proofs of forbidden types while {@link Checker#follow}
  *     runs, on the thread that called it
+ * @param knownPatterns anomalies that must not hide others. They change no verdict, and give a
+ *     {@link CheckResult#knownCheck} unless the models permit dirty reads
  */
 public record CheckOptions(
     List<ConsistencyModel> models,
@@ -29,11 +32,18 @@ public record CheckOptions(
     int threadCount,
     long memoryLimitBytes,
     Path scratchDirectory,
-    Consumer<Proof> anomalyListener) {
+    Consumer<Proof> anomalyListener,
+    List<AnomalyPattern> knownPatterns) {
 
   public CheckOptions {
     models = List.copyOf(models);
     extraAnomalyTypes = Set.copyOf(extraAnomalyTypes);
+    knownPatterns = List.copyOf(knownPatterns);
+    if (knownPatterns.size() > AnomalyPattern.MAX_COUNT) {
+      throw new IllegalArgumentException(
+          "knownPatterns may have %d elements, but has %d"
+              .formatted(AnomalyPattern.MAX_COUNT, knownPatterns.size()));
+    }
     if (threadCount <= 0) {
       throw new IllegalArgumentException("threadCount must be positive, but is " + threadCount);
     }
@@ -53,7 +63,8 @@ public record CheckOptions(
         ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize()
             / 2,
         Path.of(System.getProperty("java.io.tmpdir")),
-        _ -> {});
+        _ -> {},
+        List.of());
   }
 
   public static CheckOptions forModels(ConsistencyModel... models) {
@@ -68,7 +79,8 @@ public record CheckOptions(
         threadCount,
         memoryLimitBytes,
         scratchDirectory,
-        anomalyListener);
+        anomalyListener,
+        knownPatterns);
   }
 
   public CheckOptions withAllModels(boolean allModels) {
@@ -79,7 +91,8 @@ public record CheckOptions(
         threadCount,
         memoryLimitBytes,
         scratchDirectory,
-        anomalyListener);
+        anomalyListener,
+        knownPatterns);
   }
 
   public CheckOptions withThreadCount(int threadCount) {
@@ -90,7 +103,8 @@ public record CheckOptions(
         threadCount,
         memoryLimitBytes,
         scratchDirectory,
-        anomalyListener);
+        anomalyListener,
+        knownPatterns);
   }
 
   public CheckOptions withMemoryLimitBytes(long memoryLimitBytes) {
@@ -101,7 +115,8 @@ public record CheckOptions(
         threadCount,
         memoryLimitBytes,
         scratchDirectory,
-        anomalyListener);
+        anomalyListener,
+        knownPatterns);
   }
 
   public CheckOptions withScratchDirectory(Path scratchDirectory) {
@@ -112,7 +127,8 @@ public record CheckOptions(
         threadCount,
         memoryLimitBytes,
         scratchDirectory,
-        anomalyListener);
+        anomalyListener,
+        knownPatterns);
   }
 
   public CheckOptions withAnomalyListener(Consumer<Proof> anomalyListener) {
@@ -123,6 +139,19 @@ public record CheckOptions(
         threadCount,
         memoryLimitBytes,
         scratchDirectory,
-        anomalyListener);
+        anomalyListener,
+        knownPatterns);
+  }
+
+  public CheckOptions withKnownPatterns(List<AnomalyPattern> knownPatterns) {
+    return new CheckOptions(
+        models,
+        extraAnomalyTypes,
+        allModels,
+        threadCount,
+        memoryLimitBytes,
+        scratchDirectory,
+        anomalyListener,
+        knownPatterns);
   }
 }

@@ -1,5 +1,6 @@
 package io.isoproof.checker;
 
+import io.isoproof.checker.count.AnomalyPattern;
 import io.isoproof.checker.count.DirectCounter;
 import io.isoproof.checker.count.TransactionOrigins;
 import io.isoproof.checker.evidence.ProofFactory;
@@ -14,6 +15,7 @@ import io.isoproof.checker.inference.rules.InferenceSettings;
 import io.isoproof.checker.parallel.WorkerPool;
 import io.isoproof.checker.search.CycleCounter;
 import io.isoproof.checker.search.CycleSearch;
+import io.isoproof.checker.search.UncoveredCycleSearch;
 import io.isoproof.checker.search.WindowSearch;
 import io.isoproof.checker.storage.Storage;
 import io.isoproof.history.Gap;
@@ -27,9 +29,11 @@ import io.isoproof.proof.Proof;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stages of one check and their resources. A live check differs from a cold one only in running
@@ -51,6 +55,7 @@ final class CheckPipeline implements AutoCloseable {
   private final CycleCounter cycleCounter;
   private final AnomalyCounter counter;
   private final ProofSearch proofSearch;
+  private final @Nullable KnownAnomalyCheck knownCheck;
   private final ResultFactory resultFactory;
   private final Supplier<ExampleProver> exampleProverFactory;
 
@@ -104,7 +109,10 @@ final class CheckPipeline implements AutoCloseable {
         new CycleSearch(graph, timelines, pool, policy.searchedTypes(), tuning.visitsPerPage());
     cycleCounter =
         new CycleCounter(graph, timelines, search, policy.forbiddenTypes(), pool, origins, storage);
-    counter = new AnomalyCounter(history, inference, cycleCounter, origins, graph.getClusters());
+    knownCheck = createKnownCheck(options.knownPatterns(), tuning, timelines, origins);
+    counter =
+        new AnomalyCounter(
+            history, inference, cycleCounter, origins, graph.getClusters(), knownCheck);
     proofSearch =
         new ProofSearch(history, policy, tuning, inference, graph, timelines, pool, search);
     resultFactory = new ResultFactory(options, policy, graph.getClusters(), counter);
@@ -126,6 +134,36 @@ final class CheckPipeline implements AutoCloseable {
                 graph.getClusters());
   }
 
+  /** Where reads may be dirty, a cycle's type depends on commits that no count reflects. */
+  private @Nullable KnownAnomalyCheck createKnownCheck(
+      List<AnomalyPattern> patterns,
+      Tuning tuning,
+      TimelineUnion timelines,
+      TransactionOrigins origins) {
+    if (patterns.isEmpty() || policy.permitsDirtyReads()) {
+      return null;
+    }
+    Set<AnomalyType> types = policy.forbiddenTypes();
+    return new KnownAnomalyCheck(
+        history,
+        types,
+        patterns,
+        inference,
+        graph,
+        timelines,
+        new UncoveredCycleSearch(
+            graph, timelines, search, pool, origins, types, patterns, tuning.visitsPerPage()),
+        (supplements, union) ->
+            new ProofFactory(
+                history,
+                supplements,
+                inference,
+                graph,
+                union,
+                pool,
+                tuning.getWalkSegmentLength()));
+  }
+
   /** Analyzes the remaining blocks and returns the result. */
   CheckResult finishCheck() {
     inference.consumeBlocks();
@@ -134,7 +172,10 @@ final class CheckPipeline implements AutoCloseable {
     // The counts precede the edges that only some verdicts need, so no other model affects them.
     countCycles();
     List<Gap> gaps = history.getGaps();
+    List<Proof> uncoveredProofs =
+        knownCheck == null ? List.of() : knownCheck.collectFinalProofs(!gaps.isEmpty());
     ProofSearch.Result found = proofSearch.collectFinalProofs(!gaps.isEmpty());
+    found.proofs().addAll(uncoveredProofs);
     UnknownReasons reasons =
         new UnknownReasons(
             history,
@@ -142,14 +183,18 @@ final class CheckPipeline implements AutoCloseable {
             new AppendOrderCheck(history, inference, graph, search, storage),
             digestMismatch,
             found.proofs());
-    return resultFactory.createFinalResult(
-        found.proofs(),
-        gaps,
-        computeStatistics(),
-        reasons::findReason,
-        cluster ->
-            found.searchedClusters().get(cluster)
-                && reasons.rulesOutTypes(policy.forbiddenTypes(), cluster));
+    CheckResult result =
+        resultFactory.createFinalResult(
+            found.proofs(),
+            gaps,
+            computeStatistics(),
+            reasons::findReason,
+            cluster ->
+                found.searchedClusters().get(cluster)
+                    && reasons.rulesOutTypes(policy.forbiddenTypes(), cluster));
+    return knownCheck == null
+        ? result
+        : result.withKnownCheck(knownCheck.createResult(result, reasons));
   }
 
   /**
@@ -161,12 +206,35 @@ final class CheckPipeline implements AutoCloseable {
 
   /** Returns the {@code result} of {@link #finishCheck} with proofs from {@code windows}. */
   CheckResult addExamples(CheckResult result, List<ExampleWindow> windows) {
-    return windows.isEmpty()
-        ? result
-        : result.withExamples(
-            exampleProverFactory.get().proveExamples(windows).stream()
-                .filter(proof -> proof.violates(policy.forbiddenTypes()))
-                .toList());
+    if (windows.isEmpty()) {
+      return result;
+    }
+    List<Proof> examples =
+        exampleProverFactory.get().proveExamples(windows).stream()
+            .filter(proof -> proof.violates(policy.forbiddenTypes()))
+            .toList();
+    // An example can be the first of an anomaly that is not known, which then needs a count.
+    return addProofs(
+            result,
+            examples.stream()
+                .filter(proof -> isUncovered(proof) && !hasUncoveredCount(proof, result))
+                .toList())
+        .withExamples(examples);
+  }
+
+  /** Returns whether there are known patterns, and none covers {@code proof}. */
+  boolean isUncovered(Proof proof) {
+    return knownCheck != null && !knownCheck.isCovered(proof);
+  }
+
+  /** Returns whether {@code result} counts an uncovered anomaly like {@code proof}. */
+  boolean hasUncoveredCount(Proof proof, CheckResult result) {
+    return knownCheck != null && knownCheck.hasUncoveredCount(proof, result);
+  }
+
+  /** Returns proofs of the cycles that no known pattern covers. Call this after a search. */
+  List<Proof> findUncoveredCycles() {
+    return knownCheck == null ? List.of() : knownCheck.findInterimProofs();
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a check. Maps iterate in the declaration order of their keys.
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
  * @param clusterVerdicts by the index of each cluster that has a key, the verdict of its own
  *     transactions. A history that no run with several clusters recorded is cluster 0
  * @param anomalyCounts the counts of the forbidden anomalies, by type, cluster and node
+ * @param knownCheck null unless a finished history was checked with known patterns
  */
 public record CheckResult(
     Verdict verdict,
@@ -42,7 +44,8 @@ public record CheckResult(
     List<Gap> gaps,
     CheckStatistics statistics,
     Map<Integer, Verdict> clusterVerdicts,
-    List<AnomalyCount> anomalyCounts) {
+    List<AnomalyCount> anomalyCounts,
+    @Nullable KnownCheckResult knownCheck) {
 
   /** Creates the result of a check of one cluster, without extra types and counts. */
   public CheckResult(
@@ -67,7 +70,8 @@ public record CheckResult(
         gaps,
         statistics,
         Map.of(0, verdict),
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns this result with the overall verdict unknown. It keeps {@code modelVerdicts}. */
@@ -113,7 +117,25 @@ public record CheckResult(
         gaps,
         statistics,
         clusterVerdicts,
-        anomalyCounts);
+        anomalyCounts,
+        knownCheck);
+  }
+
+  CheckResult withKnownCheck(@Nullable KnownCheckResult newCheck) {
+    return new CheckResult(
+        verdict,
+        reason,
+        models,
+        extraTypes,
+        proofs,
+        permittedProofs,
+        violatedModels,
+        modelVerdicts,
+        gaps,
+        statistics,
+        clusterVerdicts,
+        anomalyCounts,
+        newCheck);
   }
 
   public CheckResult withReason(String newReason) {
@@ -134,6 +156,7 @@ public record CheckResult(
         gaps,
         statistics,
         clusterVerdicts,
-        anomalyCounts);
+        anomalyCounts,
+        knownCheck);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A check of a growing history, for a caller that refreshes the history and has other work between
@@ -27,6 +28,10 @@ public final class LiveCheck implements AutoCloseable {
   private final CheckPipeline pipeline;
   private final Set<Claim> reportedClaims = new HashSet<>();
   private final List<Proof> reportedRealtimeProofs = new ArrayList<>();
+
+  /** Later reads can leave one of their keys without edges, which only a known anomaly shows. */
+  private final List<Proof> reportedUncoveredProofs = new ArrayList<>();
+
   private final SearchSchedule schedule;
   private boolean hasComputedDigests;
   private boolean isPreparedForEnd;
@@ -66,13 +71,19 @@ public final class LiveCheck implements AutoCloseable {
     SearchSchedule.Scope scope = schedule.selectScope(System.nanoTime(), hasWorkloadEnded());
     if (scope != SearchSchedule.Scope.NONE) {
       long startNanos = pipeline.readWorkNanos();
-      reportProofs(
+      List<Proof> proofs =
           scope == SearchSchedule.Scope.ALL_PAGES
               ? pipeline.findInterimProofs()
-              : pipeline.findProofsInBuiltPages());
+              : pipeline.findProofsInBuiltPages();
+      // Beside known anomalies, only the search for uncovered cycles says that one is new.
+      reportProofs(
+          proofs.stream()
+              .filter(proof -> !proof.type().isCycle() || !pipeline.isUncovered(proof))
+              .toList());
       // The sweep can change a page several times, and each recount would delay the verdict.
       if (!hasWorkloadEnded()) {
         pipeline.countCycles();
+        reportProofs(pipeline.findUncoveredCycles());
       }
       schedule.recordSearch(scope, System.nanoTime(), pipeline.readWorkNanos() - startNanos);
     }
@@ -154,8 +165,11 @@ public final class LiveCheck implements AutoCloseable {
     }
     CheckResult result = pipeline.finishCheck();
     List<Proof> retainedProofs =
-        reportedRealtimeProofs.stream()
-            .filter(proof -> !pipeline.isRedundant(proof, result) && !isOnTimeline(proof))
+        Stream.concat(
+                reportedRealtimeProofs.stream()
+                    .filter(proof -> !pipeline.isRedundant(proof, result) && !isOnTimeline(proof)),
+                reportedUncoveredProofs.stream()
+                    .filter(proof -> !pipeline.hasUncoveredCount(proof, result)))
             .toList();
     result.proofs().values().forEach(this::reportProofs);
     return pipeline.addProofs(result, retainedProofs);
@@ -186,6 +200,9 @@ public final class LiveCheck implements AutoCloseable {
       if (reportedClaims.add(proof.claim())) {
         if (!proof.clockWitnesses().isEmpty()) {
           reportedRealtimeProofs.add(proof);
+        }
+        if (pipeline.isUncovered(proof)) {
+          reportedUncoveredProofs.add(proof);
         }
         options.anomalyListener().accept(proof);
       }

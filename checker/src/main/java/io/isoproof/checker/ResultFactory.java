@@ -72,7 +72,7 @@ record ResultFactory(
         .forEach((model, types) -> modelVerdicts.put(model, verdictFinder.apply(types)));
     List<Proof> violations =
         proofs.stream().filter(proof -> proof.violates(policy.forbiddenTypes())).toList();
-    Map<AnomalyType, List<Proof>> forbidden = selectForbiddenExamples(violations);
+    Map<AnomalyType, List<Proof>> forbidden = selectCoveredAndOtherExamples(violations);
     BitSet invalidClusters = clusters.selectClusters(violations);
     Map<Integer, Verdict> clusterVerdicts = new TreeMap<>();
     for (int cluster : clusters.selectClusters().stream().toArray()) {
@@ -110,7 +110,23 @@ record ResultFactory(
         gaps,
         statistics,
         Collections.unmodifiableMap(clusterVerdicts),
-        counter.listCounts(forbidden, isFinal && gaps.isEmpty()));
+        counter.listCounts(forbidden, isFinal && gaps.isEmpty()),
+        null);
+  }
+
+  /** The proofs of known anomalies displace no other. */
+  private Map<AnomalyType, List<Proof>> selectCoveredAndOtherExamples(List<Proof> violations) {
+    Map<AnomalyType, List<Proof>> examples = new EnumMap<>(AnomalyType.class);
+    for (List<Proof> part :
+        violations.stream().collect(Collectors.partitioningBy(counter::isCovered)).values()) {
+      selectForbiddenExamples(part)
+          .forEach((type, proofs) -> examples.merge(type, proofs, ResultFactory::mergeBySize));
+    }
+    return Collections.unmodifiableMap(examples);
+  }
+
+  private static List<Proof> mergeBySize(List<Proof> first, List<Proof> second) {
+    return Stream.concat(first.stream(), second.stream()).sorted(BY_SIZE).toList();
   }
 
   /** Adds to the examples of each type one proof for each cluster that they would leave out. */
@@ -124,11 +140,7 @@ record ResultFactory(
       newClusters.andNot(shownClusters);
       if (!newClusters.isEmpty()) {
         shownClusters.or(newClusters);
-        examples.merge(
-            proof.type(),
-            List.of(proof),
-            (shown, added) ->
-                Stream.concat(shown.stream(), added.stream()).sorted(BY_SIZE).toList());
+        examples.merge(proof.type(), List.of(proof), ResultFactory::mergeBySize);
       }
     }
     return Collections.unmodifiableMap(examples);
@@ -143,16 +155,17 @@ record ResultFactory(
     result.proofs().values().forEach(proofs::addAll);
     result.permittedProofs().values().forEach(proofs::addAll);
     return createFinalResult(
-        proofs,
-        result.gaps(),
-        result.statistics(),
-        types ->
-            policy.forbiddenTypesByModel().entrySet().stream()
-                .filter(entry -> entry.getValue().equals(types))
-                .filter(entry -> result.modelVerdicts().get(entry.getKey()) != Verdict.VALID)
-                .findAny()
-                .map(_ -> result.reason()),
-        cluster -> result.clusterVerdicts().get(cluster) == Verdict.VALID);
+            proofs,
+            result.gaps(),
+            result.statistics(),
+            types ->
+                policy.forbiddenTypesByModel().entrySet().stream()
+                    .filter(entry -> entry.getValue().equals(types))
+                    .filter(entry -> result.modelVerdicts().get(entry.getKey()) != Verdict.VALID)
+                    .findAny()
+                    .map(_ -> result.reason()),
+            cluster -> result.clusterVerdicts().get(cluster) == Verdict.VALID)
+        .withKnownCheck(result.knownCheck());
   }
 
   private static Verdict decideVerdict(

@@ -39,11 +39,37 @@ record UnknownReasons(
             : findReasonInGraph(types).isEmpty());
   }
 
+  /**
+   * Returns why a cluster may have one of {@code types} that is neither counted nor on a cycle.
+   *
+   * @param hasCountedLoss whether every append that the sweep's reads lack is counted as lost
+   */
+  Optional<String> findReasonBesideProofs(
+      Set<AnomalyType> types, int clusterIndex, boolean hasCountedLoss) {
+    IntPredicate filter = index -> index == clusterIndex;
+    if (hasCountedLoss && inference.getLostWriteDetector().hasUnsweptKey(clusterIndex)) {
+      return Optional.of(
+          "The final sweep did not read every written key, so more writes may be lost.");
+    }
+    return (hasCountedLoss ? findReasonInReads(types, filter) : findReasonInKeys(types, filter))
+        .or(
+            () ->
+                appendOrder
+                    .explainConflict(types)
+                    .map(
+                        _ ->
+                            "Without a final sweep, the order of the unread appends could hide another cycle. Set durability: true."));
+  }
+
   private Optional<String> findReasonInKeys(Set<AnomalyType> types, IntPredicate clusterFilter) {
     return inference
         .getLostWriteDetector()
         .explainUnprovenLoss(AnomalyPolicy.permitsDirtyReads(types), clusterFilter)
-        .or(() -> digestMismatch)
+        .or(() -> findReasonInReads(types, clusterFilter));
+  }
+
+  private Optional<String> findReasonInReads(Set<AnomalyType> types, IntPredicate clusterFilter) {
+    return digestMismatch
         .or(() -> explainUnprovenGarbageRead(types, clusterFilter))
         .or(() -> explainUndecidedType(types, clusterFilter));
   }

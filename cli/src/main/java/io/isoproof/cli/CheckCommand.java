@@ -33,8 +33,8 @@ import picocli.CommandLine.Spec;
     description = "Checks run directories or Jepsen list-append histories.",
     sortOptions = false,
     footer = {
-      "%nExit code: 0 valid, 1 invalid, 2 unknown, 3 valid with a stuck fault,",
-      "4 valid with a failed health check, 254 bad input.",
+      "%nExit code: 0 valid or only known anomalies, 1 invalid, 2 unknown, 3 valid",
+      "with a stuck fault, 4 valid with a failed health check, 254 bad input.",
       "%nExamples:",
       "  isoproof check runs/TIMESTAMP",
       "  isoproof check -c snapshot-isolation -d results history.edn.gz",
@@ -208,6 +208,7 @@ final class CheckCommand implements Callable<Integer> {
     return defaults ->
         CheckOptions.forModels(models == null ? defaults.models() : models)
             .withExtraAnomalyTypes(extraTypes)
+            .withKnownPatterns(defaults.knownPatterns())
             .withAllModels(allModels == null ? defaults.allModels() : allModels)
             .withMemoryLimitBytes(memoryBytes == null ? defaults.memoryLimitBytes() : memoryBytes)
             .withThreadCount(resources.threadCount())

@@ -42,7 +42,9 @@ record HistoryCheck(
 
   /** Returns the options with which a run of {@code configuration} is checked. */
   static CheckOptions createOptions(TestConfiguration configuration) {
-    return CheckOptions.forModels(configuration.consistencyModels()).withAllModels(true);
+    return CheckOptions.forModels(configuration.consistencyModels())
+        .withAllModels(true)
+        .withKnownPatterns(configuration.listKnownPatterns());
   }
 
   /**

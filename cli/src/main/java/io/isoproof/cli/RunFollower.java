@@ -6,6 +6,7 @@ import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Checker;
 import io.isoproof.checker.ExampleWindow;
 import io.isoproof.checker.LiveCheck;
+import io.isoproof.checker.count.AnomalyPattern;
 import io.isoproof.coordinator.supervisor.CheckerMessage;
 import io.isoproof.coordinator.supervisor.CheckerMessage.CheckFinished;
 import io.isoproof.coordinator.supervisor.CheckerMessage.FinishCheck;
@@ -34,6 +35,7 @@ import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.ProofClusters;
 import io.isoproof.run.outcome.ProofShapes;
 import io.isoproof.run.state.RunFiles;
+import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -79,6 +81,7 @@ final class RunFollower {
   private final Semaphore wakeUps = new Semaphore(0);
   private final AtomicReference<@Nullable CheckerMessage> pendingRequest = new AtomicReference<>();
   private final Set<AnomalyType> provenTypes = EnumSet.noneOf(AnomalyType.class);
+  private final Set<AnomalyType> knownTypes = EnumSet.noneOf(AnomalyType.class);
   private final Set<AnnouncedAnomaly> anomalies = new CopyOnWriteArraySet<>();
   private @Nullable CheckerMessage lastAnswer;
   private long lastQueryId;
@@ -218,8 +221,14 @@ final class RunFollower {
 
   private Map<String, Long> countProvenAnomalies() {
     return check.countAnomalies().entrySet().stream()
-        .filter(entry -> provenTypes.contains(entry.getKey()))
-        .collect(Collectors.toMap(entry -> entry.getKey().toString(), Map.Entry::getValue));
+        .filter(
+            entry -> provenTypes.contains(entry.getKey()) || knownTypes.contains(entry.getKey()))
+        .collect(
+            Collectors.toMap(
+                entry ->
+                    (knownTypes.contains(entry.getKey()) ? RunStatus.KNOWN_PREFIX : "")
+                        + entry.getKey(),
+                Map.Entry::getValue));
   }
 
   /** A coordinator that takes over seals again, with the same transactions and a longer run log. */
@@ -372,7 +381,12 @@ final class RunFollower {
     }
   }
 
+  /** An announcement decides the run, so an anomaly that may be known has none. */
   private void announceAnomaly(Proof proof) {
+    if (AnomalyPattern.describeProof(proof).isIncludedIn(options.knownPatterns())) {
+      knownTypes.add(proof.type());
+      return;
+    }
     if (provenTypes.add(proof.type())) {
       try {
         ReportDirectory.writeAnnouncedProof(ProofShapes.addShapes(proof, configuration), directory);

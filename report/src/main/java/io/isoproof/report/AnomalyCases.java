@@ -46,6 +46,12 @@ final class AnomalyCases {
     return cases;
   }
 
+  /** Returns the status of an anomaly that is not known. */
+  static Status decideFailure(Report report) {
+    return report.result().verdict() == Verdict.INVALID ? Status.FAILURE : Status.ERROR;
+  }
+
+  /** The known ones of {@code rows} are last. */
   private static TestCase createCase(
       Report report,
       AnomalyTotal total,
@@ -69,8 +75,8 @@ final class AnomalyCases {
     IncidentRow first = rows.getFirst();
     return new TestCase(
         "no " + total.type() + (first.namesClusters() ? " in " + first.incident().cluster() : ""),
-        report.result().verdict() == Verdict.INVALID ? Status.FAILURE : Status.ERROR,
-        total.formatSummary(),
+        first.incident().known() ? Status.SKIPPED : decideFailure(report),
+        (first.incident().known() ? "known: " : "") + total.formatSummary(),
         String.join("\n", lines));
   }
 }

@@ -157,7 +157,7 @@ public record CheckReport(
 
   @Override
   public List<KnownAnomalyResult> listKnownAnomalies() {
-    return List.of();
+    return incidents.getKnownAnomalies();
   }
 
   @Override

@@ -81,7 +81,7 @@ public record IncidentRow(
   String formatText(String indent) {
     List<String> lines = new ArrayList<>();
     lines.add(
-        "Incident "
+        (incident.known() ? "Known incident " : "Incident ")
             + number
             + (namesClusters ? " in " + incident.cluster() : "")
             + ": "

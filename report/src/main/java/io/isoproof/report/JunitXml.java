@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Formats a report as a JUnit test suite that passes exactly when the exit code is 0. An invalid
  * history and a failed health check are failures; an unknown verdict and a stuck fault are errors,
- * but a fault on a lost machine is not.
+ * but a fault on a lost machine is not. The cases of known anomalies are skipped.
  */
 public final class JunitXml {
   public static final String FILE_NAME = "junit.xml";
@@ -90,6 +90,9 @@ public final class JunitXml {
   public static String formatReport(Report report) {
     List<TestCase> testCases = new ArrayList<>(List.of(createVerdictCase(report)));
     testCases.addAll(AnomalyCases.createCases(report));
+    report
+        .listKnownAnomalyRows()
+        .forEach(row -> testCases.add(row.createCase(AnomalyCases.decideFailure(report))));
     if (report.isRun()) {
       testCases.add(createFaultCase(report.listStuckFaults()));
     }
@@ -181,7 +184,8 @@ public final class JunitXml {
     Status status =
         switch (result.verdict()) {
           case VALID -> Status.PASSED;
-          case INVALID -> Status.FAILURE;
+          case INVALID ->
+              report.getKind() == RunOutcome.Kind.INVALID ? Status.FAILURE : Status.SKIPPED;
           case UNKNOWN -> Status.ERROR;
         };
     String name = "history is valid (" + Formats.joinNames(result.models()) + ")";

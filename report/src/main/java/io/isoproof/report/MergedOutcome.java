@@ -32,12 +32,24 @@ record MergedOutcome(Kind kind, String reason) {
     List<CellResult> missingCells = cells.stream().filter(cell -> !cell.hasResults()).toList();
     describeCells(missingCells, "has no result", "have no result").forEach(findings::add);
     describeCells(
-            cells.stream().filter(cell -> cell.hasResults() && cell.kind() != Kind.VALID).toList(),
+            cells.stream().filter(cell -> cell.hasResults() && !cell.kind().isPassing()).toList(),
             "does not pass",
             "do not pass")
         .forEach(findings::add);
     if (findings.isEmpty()) {
-      return new MergedOutcome(Kind.VALID, "All %d cells pass.".formatted(cells.size()));
+      List<String> names =
+          cells.stream()
+              .filter(cell -> cell.kind() == Kind.KNOWN_ANOMALIES)
+              .map(cell -> cell.cell().name())
+              .toList();
+      return new MergedOutcome(
+          names.isEmpty() ? Kind.VALID : Kind.KNOWN_ANOMALIES,
+          "All %d cells pass%s."
+              .formatted(
+                  cells.size(),
+                  names.isEmpty()
+                      ? ""
+                      : ", with known anomalies in " + Formats.abbreviateList(names)));
     }
     Kind kind = Kind.selectDecisive(findings.stream().map(MergedOutcome::kind));
     if (kind == Kind.UNKNOWN && missingCells.size() == cells.size()) {

@@ -8,7 +8,6 @@ import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.ViolatedModels;
-import io.isoproof.run.config.KnownAnomaly;
 import io.isoproof.run.incident.Incident;
 import io.isoproof.run.incident.KnownAnomalyResult;
 import io.isoproof.run.outcome.Finding;
@@ -81,7 +80,10 @@ public final class MergedReport implements Report {
     listShortestProofs().forEach(file -> proofs.put(file.proof().type(), List.of(file.proof())));
     CheckResult merged =
         new CheckResult(
-            outcome.kind() == Kind.INVALID ? Verdict.INVALID : Verdict.VALID,
+            outcome.kind() == Kind.INVALID
+                    || streamResults().anyMatch(cell -> cell.verdict() == Verdict.INVALID)
+                ? Verdict.INVALID
+                : Verdict.VALID,
             outcome.reason(),
             models,
             proofs,
@@ -226,11 +228,8 @@ public final class MergedReport implements Report {
 
   @Override
   public List<KnownAnomalyResult> listKnownAnomalies() {
-    Map<KnownAnomaly, KnownAnomalyResult> totals = new LinkedHashMap<>();
-    streamResults()
-        .flatMap(cell -> cell.knownAnomalies().stream())
-        .forEach(part -> totals.merge(part.declaration(), part, KnownAnomalyResult::addResult));
-    return List.copyOf(totals.values());
+    return KnownAnomalyResult.mergeResults(
+        streamResults().flatMap(cell -> cell.knownAnomalies().stream()));
   }
 
   @Override

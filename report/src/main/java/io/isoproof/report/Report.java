@@ -1,10 +1,13 @@
 package io.isoproof.report;
 
 import io.isoproof.checker.CheckResult;
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.explain.ProofExplainer;
+import io.isoproof.run.config.KnownAnomaly;
 import io.isoproof.run.incident.Incident;
 import io.isoproof.run.incident.KnownAnomalyResult;
+import io.isoproof.run.incident.SuggestedDeclarations;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.outcome.Finding;
@@ -50,7 +53,7 @@ public interface Report {
   /** Returns the counts of the anomalies that the checked models forbid, the largest first. */
   List<AnomalyTotal> listAnomalyTotals();
 
-  /** Returns every reason why the exit code is not 0, the deciding one first. */
+  /** Returns every reason why the outcome is not valid, the deciding one first. */
   List<CellScoped<Finding>> listFindings();
 
   /** Returns the incidents in {@link Incident#ORDER}. */
@@ -102,6 +105,31 @@ public interface Report {
     Map<String, String> facts = new LinkedHashMap<>();
     listAnomalyTotals().forEach(total -> facts.put("Total " + total.type(), total.formatSummary()));
     return facts;
+  }
+
+  default List<KnownAnomalyRow> listKnownAnomalyRows() {
+    List<AnomalyType> exactTypes =
+        listAnomalyTotals().stream().filter(AnomalyTotal::exact).map(AnomalyTotal::type).toList();
+    boolean namesClusters = !listClusters().isEmpty();
+    return listKnownAnomalies().stream()
+        .map(
+            known ->
+                new KnownAnomalyRow(
+                    known, exactTypes.contains(known.declaration().type()), namesClusters))
+        .toList();
+  }
+
+  /** Returns the YAML lines that would cover the incidents that are not known. */
+  default List<String> listSuggestedDeclarations() {
+    return SuggestedDeclarations.mergeSuggestions(
+            CellScoped.unwrapValues(listIncidents()).stream()
+                .filter(incident -> !incident.known())
+                .flatMap(incident -> incident.declarations().stream())
+                .distinct()
+                .toList())
+        .stream()
+        .map(KnownAnomaly::formatYaml)
+        .toList();
   }
 
   default boolean isRun() {

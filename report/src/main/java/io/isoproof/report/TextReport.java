@@ -42,6 +42,7 @@ public final class TextReport {
       }
     }
     text.addIncidents(report.listIncidentRows());
+    text.addSuggestions(report.listSuggestedDeclarations());
     report.findLeadingProof().ifPresent(file -> text.addAnomaly(report, file, outputDirectory));
     if (outputDirectory != null) {
       if (ExplainHint.appliesTo(report) && outputDirectory.equals(Path.of(report.historyPath()))) {
@@ -60,6 +61,7 @@ public final class TextReport {
     report
         .describeAnomalyTotals()
         .forEach((label, total) -> lines.add("  " + label + ": " + total));
+    report.listKnownAnomalyRows().forEach(row -> lines.add("  " + row.formatText()));
     if (!result.models().isEmpty()) {
       lines.add("  Models checked: " + Formats.joinNames(result.models()));
     }
@@ -115,6 +117,13 @@ public final class TextReport {
     }
     if (rows.stream().limit(MAX_LISTED_INCIDENTS).anyMatch(row -> row.incident().fault() != null)) {
       lines.add(IncidentRow.CAVEAT);
+    }
+  }
+
+  private void addSuggestions(List<String> declarations) {
+    if (!declarations.isEmpty()) {
+      lines.add("Once these are reported, the test file can declare them under known-anomalies:");
+      declarations.forEach(declaration -> lines.add("  " + declaration));
     }
   }
 

@@ -54,7 +54,8 @@ class IncidentReportTest {
              "start-millis": 20000, "end-millis": 22000, "kind": "fault",
              "fault": {"id": 2, "description": "partition (isolate) n1", "start-millis": 19000,
                        "end-millis": 24000, "writes": "during"},
-             "proofs": ["proofs/G1a-1.json"], "known": false}
+             "proofs": ["proofs/G1a-1.json"], "known": false,
+             "declarations": [{"type": "G1a", "max-rate": 0.6, "issue": "ISSUE"}]}
             """));
     assertThat(ResultsJson.readResults(directory).incidents())
         .hasSize(2)
@@ -83,7 +84,12 @@ class IncidentReportTest {
         .doesNotContain("Incident 2");
     Document page = Jsoup.parse(directory.resolve("report.html"));
     assertThat(page.select("#incident-1").text())
-        .isEqualTo("1 G1a: 2 appends (n1: 2) " + FIRST_PERIOD + " " + FIRST_FAULT + " G1a-1.json");
+        .isEqualTo(
+            "1 G1a: 2 appends (n1: 2) Declare under known-anomalies - {type: G1a, max-rate: 0.6, issue: ISSUE} "
+                + FIRST_PERIOD
+                + " "
+                + FIRST_FAULT
+                + " G1a-1.json");
     assertThat(page.select("#incident-1 a").attr("href"))
         .isEqualTo("#" + page.selectFirst(".anomaly").id());
     assertThat(page.selectFirst(".active-faults").text()).endsWith(": #2 partition (isolate) n1");

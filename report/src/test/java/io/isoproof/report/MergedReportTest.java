@@ -8,8 +8,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.checker.Verdict;
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.report.output.ReportDirectory;
+import io.isoproof.run.config.KnownAnomaly;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunPhase;
@@ -52,6 +54,8 @@ class MergedReportTest {
     VALID,
     INVALID,
     INVALID_TWICE,
+    KNOWN,
+    KNOWN_WITHOUT_RESULTS,
     GAP,
     STUCK,
     UNHEALTHY,
@@ -74,6 +78,11 @@ class MergedReportTest {
   @ParameterizedTest
   @CsvSource({
     "VALID VALID, 0, true",
+    "VALID KNOWN, 0, false",
+    "KNOWN UNHEALTHY, 4, false",
+    "KNOWN GAP, 2, unknown",
+    "KNOWN KNOWN_WITHOUT_RESULTS, 2, unknown",
+    "KNOWN INVALID, 1, false",
     "VALID UNHEALTHY, 4, true",
     "UNHEALTHY STUCK, 3, true",
     "STUCK GAP UNHEALTHY, 2, unknown",
@@ -283,6 +292,22 @@ class MergedReportTest {
   }
 
   @Test
+  void knownAnomaliesOfAllCellsAreSummedAndFollowANewOne() throws IOException {
+    MergedReport report = mergeCells(CellState.KNOWN, CellState.INVALID, CellState.KNOWN);
+
+    JsonNode results = readResults(directory);
+    assertThat(results.at("/known-anomalies/0/count").asInt()).isEqualTo(2);
+    assertThat(results.get("incidents").findValuesAsText("cell"))
+        .containsExactly("cell2", "cell1", "cell3");
+    assertThat(results.get("clusters").findValuesAsText("outcome"))
+        .containsExactly("known-anomalies", "invalid", "known-anomalies");
+    assertThat(TextReport.formatReport(report, directory))
+        .containsSubsequence(
+            "cell2: ", "Incident 1 in c2", "Known incident 2 in c1", "In cluster c2:");
+    assertThat(readPage().select("#known-anomalies .badge").text()).isEqualTo("occurred");
+  }
+
+  @Test
   void incidentsOfAllCellsAreInOneOrder() throws IOException {
     MergedReport report = mergeCells(CellState.INVALID, CellState.VALID, CellState.INVALID_TWICE);
 
@@ -367,7 +392,11 @@ class MergedReportTest {
         };
     files.writeStatus(RunStatus.createIdle(manifest, outcome));
     switch (state) {
-      case DESTROYED, REFUSED, VALID_WITHOUT_RESULTS, INVALID_WITHOUT_RESULTS ->
+      case DESTROYED,
+          REFUSED,
+          VALID_WITHOUT_RESULTS,
+          KNOWN_WITHOUT_RESULTS,
+          INVALID_WITHOUT_RESULTS ->
           Files.delete(cellDirectory.resolve("results.json"));
       case INVALID_WITHOUT_PROOF_FILE ->
           Files.delete(cellDirectory.resolve("proofs/G-single-item-1.json"));
@@ -378,6 +407,10 @@ class MergedReportTest {
   }
 
   private RunFixture createFixture(Cell cell, CellState state) {
+    List<KnownAnomaly> knownAnomalies =
+        state.name().startsWith("KNOWN")
+            ? List.of(new KnownAnomaly(AnomalyType.G1A, List.of(), null, 1, "DB-1"))
+            : List.of();
     String agent = cell.agents().getFirst();
     Placement.Location node =
         new Placement.Location("c" + (cell.firstClusterIndex() + 1) + "n1", agent, agent, 1);
@@ -385,12 +418,17 @@ class MergedReportTest {
         new RunFixture(
                 state == CellState.RESULTS_OF_ANOTHER_RUN ? "other" : cell.runId(),
                 RunFixture.createConfiguration(
-                    "nightly", 60, cell.firstClusterIndex(), maxLostCount),
+                        "nightly", 60, cell.firstClusterIndex(), maxLostCount)
+                    .withKnownAnomalies(knownAnomalies),
                 new Placement(List.of(), List.of(node)))
             .addHealedFault(FaultTypes.CRASH, 1, 2, true)
             .addTransactions(state.name().startsWith("INVALID") ? READ_SKEW : SERIAL);
     return switch (state) {
       case GAP -> fixture.addGap();
+      case KNOWN, KNOWN_WITHOUT_RESULTS ->
+          fixture
+              .addTransaction(":type :fail, :value [[:append 5 1]]")
+              .addTransactions("[:r 5 [1]]");
       case INVALID_TWICE ->
           fixture.addTransactions("[:append 3 1] [:append 4 2]", "[:r 3 []] [:r 4 [2]]");
       case UNREAD_APPENDS ->

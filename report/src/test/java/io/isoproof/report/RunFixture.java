@@ -6,6 +6,7 @@ import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultType;
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.Checker;
+import io.isoproof.checker.count.AnomalyPattern;
 import io.isoproof.history.jepsen.JepsenHistory;
 import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.proof.ConsistencyModel;
@@ -47,9 +48,11 @@ final class RunFixture {
 
   private final StringBuilder edn = new StringBuilder();
   private final List<ControlRecord> records = new ArrayList<>();
+  private final List<AnomalyPattern> knownPatterns;
   private int transactionCount;
   private int faultCount;
   private boolean checksAllModels = true;
+  private boolean ignoresDeclarations;
 
   RunFixture(String testName, int sampleCount) {
     this(
@@ -59,6 +62,7 @@ final class RunFixture {
   }
 
   RunFixture(String runId, TestConfiguration configuration, Placement placement) {
+    knownPatterns = configuration.listKnownPatterns();
     records.add(
         new ControlRecord.CoordinatorStarted(
             START_MILLIS, 1, runId, configuration, placement, List.of()));
@@ -136,6 +140,12 @@ final class RunFixture {
     return this;
   }
 
+  /** Checks as a caller of the library that passes no known patterns. */
+  RunFixture ignoreDeclarations() {
+    ignoresDeclarations = true;
+    return this;
+  }
+
   RunFixture addGap() {
     edn.append("{:type :invoke, :process 9, :value [[:r :x nil]]}\n".repeat(2));
     return this;
@@ -192,7 +202,10 @@ final class RunFixture {
     try (JepsenHistory history =
         JepsenHistory.readStream(new ByteArrayInputStream(input), new JepsenOptions(null, null))) {
       CheckOptions options =
-          CheckOptions.forModels(MODEL).withAllModels(checksAllModels).withThreadCount(2);
+          CheckOptions.forModels(MODEL)
+              .withAllModels(checksAllModels)
+              .withKnownPatterns(ignoresDeclarations ? List.of() : knownPatterns)
+              .withThreadCount(2);
       CheckReport report =
           ReportDirectory.avoidUserFiles(
               new CheckReport(

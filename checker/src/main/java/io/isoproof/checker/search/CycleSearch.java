@@ -315,6 +315,11 @@ public final class CycleSearch {
     return possibleTypes;
   }
 
+  /** Returns whether the search of a page has visited one of {@code pageIndexes}. */
+  boolean dependsOn(int pageIndex, BitSet pageIndexes) {
+    return results.get(pageIndex).dependsOn(pageIndexes);
+  }
+
   /** Returns the versions of the last update. */
   PageVersions getVersions() {
     return Objects.requireNonNull(latestVersions);

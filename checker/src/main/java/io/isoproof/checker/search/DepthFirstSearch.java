@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the cycles that some pages own, depth-first over predecessors.
@@ -48,6 +49,11 @@ final class DepthFirstSearch {
     boolean acceptCycle(long node);
   }
 
+  /** Selects stored edges. During a search it may exclude further ones. */
+  interface EdgeFilter {
+    boolean includesEdge(long source, long target, int kind);
+  }
+
   static final LongPredicate ALL_VERTICES = _ -> true;
 
   // A stack entry is a node with one of these actions.
@@ -69,6 +75,7 @@ final class DepthFirstSearch {
   private final LongArrayList stack = new LongArrayList();
   private CycleAutomaton automaton = new CycleAutomaton(AnomalyType.G0);
   private CycleListener listener = _ -> false;
+  private @Nullable EdgeFilter edgeFilter;
   private boolean indeterminateOnly;
   private boolean usesRealtime;
   private long root;
@@ -194,6 +201,15 @@ final class DepthFirstSearch {
     return graph.getPageIndex(minExcludedVertex);
   }
 
+  void setEdgeFilter(EdgeFilter filter) {
+    edgeFilter = filter;
+  }
+
+  /** Returns whether the last search ran out of visits, even if it had found a cycle. */
+  boolean hasExceededBudget() {
+    return remainingVisits < 0;
+  }
+
   boolean isIncluded(long vertex) {
     return vertexFilter.test(vertex);
   }
@@ -288,14 +304,17 @@ final class DepthFirstSearch {
       long source = Adjacency.getSource(edge, vertex);
       if (isInSubgraph(source)) {
         int nextState = automaton.getNextState(state, Adjacency.getKind(edge));
-        if (nextState != CycleAutomaton.REJECTED) {
+        if (nextState != CycleAutomaton.REJECTED
+            && (edgeFilter == null
+                || edgeFilter.includesEdge(source, vertex, Adjacency.getKind(edge)))) {
           stack.add(packNode(source, nextState) << ACTION_BITS | VISIT);
         }
       }
     }
   }
 
-  private boolean isInSubgraph(long vertex) {
+  /** Returns whether the search from the current root may visit {@code vertex}. */
+  boolean isInSubgraph(long vertex) {
     if (automaton.requiresCertainCommits() && graph.mayHaveAborted(vertex)) {
       return false;
     }

@@ -88,7 +88,7 @@ final class DirectGraph {
                     : streamClosedPaths(Stream.concat(path.stream(), Stream.of(next)).toList()));
   }
 
-  private Stream<String> streamKinds(int source, int target) {
+  Stream<String> streamKinds(int source, int target) {
     return KINDS.stream()
         .filter(kind -> source != target && edges.contains(new Edge(source, target, kind)));
   }

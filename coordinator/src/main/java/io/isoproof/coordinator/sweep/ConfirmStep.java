@@ -57,7 +57,11 @@ final class ConfirmStep extends SweepStep {
     cluster.context.printMessage(
         "appending to %d keys that are incomplete on every node confirmed a loss in %d"
             .formatted(keys.size(), lostCount));
-    if (lostCount > 0) {
+    if (lostCount > 0 && rereads.hasKnownLoss()) {
+      cluster.evidence.revealedKey = null;
+      cluster.evidence.logEvidence();
+      rereads.finishPage(this);
+    } else if (lostCount > 0) {
       finishAfterLoss();
     } else if (!origin.isOnlyProcess() && cluster.tryCountRestart()) {
       // The other process's appends may make up for lost ones. A new listing expects them.

@@ -119,7 +119,7 @@ final class ConvergeStep extends PassStep {
     if (awaitsNode) {
       return;
     }
-    List<Long> missingKeys = lists.listMissingKeys();
+    List<Long> missingKeys = rereads.hasKnownLoss() ? List.of() : lists.listMissingKeys();
     if (missingKeys.isEmpty() && !retriesServedKeys()) {
       rereads.finishPage(this);
     } else if (!missingKeys.isEmpty() && passStartMillis >= rereadDeadlineMillis) {

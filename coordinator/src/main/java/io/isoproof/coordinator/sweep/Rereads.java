@@ -2,6 +2,7 @@ package io.isoproof.coordinator.sweep;
 
 import static io.isoproof.run.config.Quantities.formatDuration;
 
+import io.isoproof.proof.AnomalyType;
 import io.isoproof.run.log.ClusterSwept.Status;
 import java.util.List;
 import java.util.OptionalLong;
@@ -36,6 +37,16 @@ final class Rereads {
     this.needsFinalProbe = needsFinalProbe;
     readEndMillis = OptionalLong.of(cluster.context.getClockMillis());
     listing = new KeyListing(cluster.plan, cluster.index);
+  }
+
+  /**
+   * Returns whether a loss is confirmed, and the run can pass with it. The appends that every node
+   * lacks then count as lost, and the nodes must still agree on the other pages.
+   */
+  boolean hasKnownLoss() {
+    return cluster.evidence.lostKey != null
+        && cluster.context.getConfiguration().knownAnomalies().stream()
+            .anyMatch(declaration -> declaration.type() == AnomalyType.LOST_WRITE);
   }
 
   /** Ends {@code step} after the rereads of one page. */

@@ -189,7 +189,10 @@ final class SimulatedHistory {
 
   CheckResult checkHistory() {
     if (lastResult == null || checkedCount != transactions.size()) {
-      lastResult = Checker.checkTransactions(createSnapshot(List.of()), OPTIONS);
+      lastResult =
+          Checker.checkTransactions(
+              createSnapshot(List.of()),
+              OPTIONS.withKnownPatterns(run.configuration.listKnownPatterns()));
       checkedCount = transactions.size();
     }
     return lastResult;

@@ -39,7 +39,7 @@ public record RunSummary(
         details.map(value -> value.run().formatTitle()).orElse(""),
         details.map(value -> value.run().startTimeMillis()).orElse(defaultStartMillis),
         Keywords.formatKeyword(
-            results.verdict() == Verdict.VALID ? results.outcome() : results.verdict()),
+            results.verdict() == Verdict.UNKNOWN ? results.verdict() : results.outcome()),
         results.statistics().transactionCount(),
         results.anomalyTypes().stream().map(AnomalyType::toString).toList(),
         details.map(RunDetails::listFaults).orElse(List.of()).stream()

@@ -24,26 +24,29 @@ import java.util.stream.Stream;
  * lists, if they are unchanged. Every other file in the proof directories is the user's.
  *
  * @param verdict unknown if the directory has no results
+ * @param isPassing whether its exit code is 0
  * @param proofDigests the listed digests, by path
  */
-record EarlierReport(Path directory, Verdict verdict, Map<String, String> proofDigests) {
+record EarlierReport(
+    Path directory, Verdict verdict, boolean isPassing, Map<String, String> proofDigests) {
   private static final String ARCHIVE_DIRECTORY = "earlier-reports";
 
   static EarlierReport readReport(Path directory) throws IOException {
-    EarlierReport absent = new EarlierReport(directory, Verdict.UNKNOWN, Map.of());
+    EarlierReport absent = new EarlierReport(directory, Verdict.UNKNOWN, false, Map.of());
     if (!Files.isRegularFile(directory.resolve(ResultsJson.FILE_NAME))) {
       return absent;
     }
     try {
       RunResults results = ResultsJson.readResults(directory);
-      return new EarlierReport(directory, results.verdict(), results.proofFiles());
+      return new EarlierReport(
+          directory, results.verdict(), results.outcome().isPassing(), results.proofFiles());
     } catch (JsonProcessingException _) {
       return absent;
     }
   }
 
   boolean isValid() {
-    return verdict == Verdict.VALID;
+    return verdict == Verdict.VALID || isPassing;
   }
 
   /** Returns the user's files, except those that equal the proof that {@code next} puts there. */

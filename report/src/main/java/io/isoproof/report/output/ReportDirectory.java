@@ -66,7 +66,7 @@ public final class ReportDirectory {
     }
   }
 
-  /** Deletes an earlier report whose verdict is valid. */
+  /** Deletes an earlier report whose verdict is valid, or that passes with known anomalies. */
   public static void deleteValidReport(Path directory) throws IOException {
     EarlierReport earlier = EarlierReport.readReport(directory);
     if (earlier.isValid()) {

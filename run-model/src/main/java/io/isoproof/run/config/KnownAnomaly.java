@@ -1,7 +1,10 @@
 package io.isoproof.run.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.isoproof.checker.count.AnomalyPattern;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.proof.ConsistencyModel;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
@@ -24,11 +27,24 @@ public record KnownAnomaly(
     edgeKinds = Objects.requireNonNullElse(edgeKinds, List.<String>of()).stream().sorted().toList();
   }
 
+  /** Where reads may be dirty, the checker cannot rule out that one anomaly hides another. */
+  public static boolean isSupported(List<ConsistencyModel> models) {
+    return models.stream().anyMatch(model -> model.forbids(AnomalyType.G1A));
+  }
+
+  @JsonIgnore
+  public AnomalyPattern getPattern() {
+    return new AnomalyPattern(type, edgeKinds);
+  }
+
+  /** {@code faultKind} is that of the anomalies' incident, or null if it has no fault. */
+  public boolean covers(AnomalyPattern anomalies, @Nullable String faultKind) {
+    return getPattern().includes(anomalies) && (fault == null || fault.equals(faultKind));
+  }
+
   /** Returns a phrase such as {@code G-single-item [rw, ww] at partition}. */
   public String formatSubject() {
-    return type
-        + (edgeKinds.isEmpty() ? "" : " [" + String.join(", ", edgeKinds) + "]")
-        + (fault == null ? "" : " at " + fault);
+    return getPattern().formatName() + (fault == null ? "" : " at " + fault);
   }
 
   /** Returns the line for a test file. {@code issue} must be a plain YAML scalar. */

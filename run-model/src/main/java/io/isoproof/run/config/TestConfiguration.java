@@ -3,6 +3,7 @@ package io.isoproof.run.config;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.isoproof.checker.count.AnomalyPattern;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.run.schedule.ClusterNames;
@@ -286,6 +287,11 @@ public record TestConfiguration(
 
   public TestConfiguration withKnownAnomalies(List<KnownAnomaly> declarations) {
     return withSections(faults, timeouts, launch, declarations);
+  }
+
+  /** Returns the distinct patterns of {@code knownAnomalies}, for the checker. */
+  public List<AnomalyPattern> listKnownPatterns() {
+    return knownAnomalies.stream().map(KnownAnomaly::getPattern).distinct().toList();
   }
 
   public TestConfiguration withCheckTimeout(Duration checkTimeout) {

@@ -46,6 +46,7 @@ public final class TestFileParser {
           "sweep-all-nodes",
           "sweep-list-limit", // Ignored. Test files of an earlier release may have it.
           "fail-fast",
+          KnownAnomalyParser.SECTION,
           "database",
           "workload",
           "recording",
@@ -245,33 +246,36 @@ public final class TestFileParser {
     RecordingSection recording =
         parseRecording(
             root.getMapping("recording", RECORDING_KEYS), usesFleet, workload.processCount());
+    FaultCatalog catalog = databaseParser.createFaultCatalog(database, usesFleet);
     return new TestConfiguration(
-        root.findValue("name").map(YamlValue::asText).orElse(defaultName),
-        duration,
-        root.findValue("seed")
-            .map(TestFileParser::parseSeed)
-            .orElseGet(() -> ThreadLocalRandom.current().nextLong(1_000_000_000)),
-        models,
-        root.getBoolean("durability", true),
-        root.getBoolean("sweep-all-nodes", true),
-        root.getBoolean("fail-fast", false),
-        database,
-        workload,
-        recording,
-        new FaultsParser(
-                databaseParser.createFaultCatalog(database, usesFleet),
-                TestConfiguration.listUnqualifiedNames(database, workload, recording),
-                database.managesNodes(),
-                database.countClusters(),
-                duration)
-            .parseFaults(root),
-        parseTimeouts(root.getMapping("timeouts", TIMEOUT_KEYS), duration),
-        HealthSection.parseSection(
-            root.getMapping("health", HealthSection.KEYS), database.managesNodes()),
-        root.getMapping("fleet", FLEET_KEYS)
-            .findValue("max-lost")
-            .map(value -> value.asInteger(0, 100_000))
-            .orElse(null));
+            root.findValue("name").map(YamlValue::asText).orElse(defaultName),
+            duration,
+            root.findValue("seed")
+                .map(TestFileParser::parseSeed)
+                .orElseGet(() -> ThreadLocalRandom.current().nextLong(1_000_000_000)),
+            models,
+            root.getBoolean("durability", true),
+            root.getBoolean("sweep-all-nodes", true),
+            root.getBoolean("fail-fast", false),
+            database,
+            workload,
+            recording,
+            new FaultsParser(
+                    catalog,
+                    TestConfiguration.listUnqualifiedNames(database, workload, recording),
+                    database.managesNodes(),
+                    database.countClusters(),
+                    duration)
+                .parseFaults(root),
+            parseTimeouts(root.getMapping("timeouts", TIMEOUT_KEYS), duration),
+            HealthSection.parseSection(
+                root.getMapping("health", HealthSection.KEYS), database.managesNodes()),
+            root.getMapping("fleet", FLEET_KEYS)
+                .findValue("max-lost")
+                .map(value -> value.asInteger(0, 100_000))
+                .orElse(null))
+        .withKnownAnomalies(
+            new KnownAnomalyParser(models, catalog.listTypes()).parseDeclarations(root));
   }
 
   private static long parseSeed(YamlValue value) {

@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
  * A fault that took effect in a cluster, or an unplanned stop of one of its nodes. Times are wall
  * times.
  *
- * @param faultId null for an unplanned stop
+ * @param faultId null for an unplanned stop, as is {@code faultKind}
  * @param nodes the nodes that it targets. Empty for a fault of the workers
  * @param endMillis {@link #NO_END} if it never ended
  */
 record Disruption(
     @Nullable Integer faultId,
+    @Nullable String faultKind,
     String description,
     List<String> nodes,
     long startMillis,
@@ -59,6 +60,7 @@ record Disruption(
         disruptions.add(
             new Disruption(
                 fault.id(),
+                specification.kind(),
                 specification.formatDescription(),
                 isOfNodes ? specification.targets() : List.of(),
                 fault.computeStartMillis(),
@@ -70,6 +72,7 @@ record Disruption(
         if (interval.state() == NodeState.EXITED || interval.state() == NodeState.STOPPED) {
           disruptions.add(
               new Disruption(
+                  null,
                   null,
                   node + " " + interval.reason(),
                   List.of(node),

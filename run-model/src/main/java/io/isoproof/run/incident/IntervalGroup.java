@@ -6,12 +6,15 @@ import static java.util.stream.Collectors.summingLong;
 import static java.util.stream.Collectors.toList;
 
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.run.config.KnownAnomaly;
 import io.isoproof.run.incident.Incident.Anomalies;
 import io.isoproof.run.incident.Incident.WriteTiming;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +40,23 @@ record IntervalGroup(
     return intervals.stream().mapToLong(CountedInterval::getEndSecond).max().orElseThrow();
   }
 
+  @Nullable String getFaultKind() {
+    return disruption == null ? null : disruption.faultKind();
+  }
+
+  /** Returns the group of the intervals that pass {@code filter}, unless there is none. */
+  Optional<IntervalGroup> selectIntervals(Predicate<CountedInterval> filter) {
+    return Optional.of(intervals.stream().filter(filter).toList())
+        .filter(selected -> !selected.isEmpty())
+        .map(selected -> new IntervalGroup(selected, disruption, continuous));
+  }
+
   /** Returns the incident without its proofs. */
-  Incident createIncident(@Nullable String cluster, WorkloadPeriod period) {
+  Incident createIncident(
+      @Nullable String cluster,
+      WorkloadPeriod period,
+      boolean isKnown,
+      List<KnownAnomaly> declarations) {
     long originMillis = period.startMillis();
     Map<AnomalyType, List<CountedInterval>> intervalsByType =
         intervals.stream().collect(groupingBy(CountedInterval::getType, TreeMap::new, toList()));
@@ -70,8 +88,8 @@ record IntervalGroup(
                     : disruption.endMillis() - originMillis,
                 firstType.classifyWrites(disruption)),
         List.of(),
-        false,
-        List.of());
+        isKnown,
+        declarations);
   }
 
   private Incident.Kind classifyKind(WorkloadPeriod period) {

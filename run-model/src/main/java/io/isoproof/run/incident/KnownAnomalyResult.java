@@ -2,7 +2,12 @@ package io.isoproof.run.incident;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.isoproof.run.config.KnownAnomaly;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +35,26 @@ public record KnownAnomalyResult(
     EXCEEDED
   }
 
-  /** Returns the result for the clusters of this and of {@code other} together. */
-  public KnownAnomalyResult addResult(KnownAnomalyResult other) {
+  /** Returns a result for each declaration in the results of several clusters or cells. */
+  public static List<KnownAnomalyResult> mergeResults(Stream<KnownAnomalyResult> parts) {
+    Map<KnownAnomaly, KnownAnomalyResult> totals = new LinkedHashMap<>();
+    parts.forEach(part -> totals.merge(part.declaration, part, KnownAnomalyResult::addResult));
+    return List.copyOf(totals.values());
+  }
+
+  /** Returns a phrase such as {@code 0.0012 a commit, above max-rate 0.001}. */
+  public String formatRate() {
+    // Rounding down could show an exceeded rate as equal to the limit.
+    MathContext precision =
+        new MathContext(2, status == Status.EXCEEDED ? RoundingMode.UP : RoundingMode.DOWN);
+    return "%s a commit, %s max-rate %s"
+        .formatted(
+            KnownAnomaly.formatRate(BigDecimal.valueOf(rate).round(precision).doubleValue()),
+            status == Status.EXCEEDED ? "above" : "within",
+            KnownAnomaly.formatRate(declaration.maxRate()));
+  }
+
+  private KnownAnomalyResult addResult(KnownAnomalyResult other) {
     KnownAnomalyResult highest = other.rate > rate ? other : this;
     return new KnownAnomalyResult(
         declaration,

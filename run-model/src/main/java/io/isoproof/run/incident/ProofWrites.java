@@ -1,5 +1,6 @@
 package io.isoproof.run.incident;
 
+import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.proof.Claim;
 import io.isoproof.proof.Edge;
 import io.isoproof.proof.Proof;
@@ -30,6 +31,11 @@ public final class ProofWrites {
         .filter(transaction -> transaction.rank() == rank)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns the index of a transaction's cluster among those of its run's history. */
+  public static int computeClusterIndex(ProofTransaction transaction) {
+    return KeyRanges.findCluster(Long.parseLong(transaction.operations().getFirst().key()));
   }
 
   /** Returns a writer whose append a read missed, or else the source of another data edge. */

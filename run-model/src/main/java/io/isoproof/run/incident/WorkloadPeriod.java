@@ -15,10 +15,15 @@ public record WorkloadPeriod(long startMillis, long endMillis) {
 
   /** Returns the period in {@code log}, or else that of the transactions. */
   public static WorkloadPeriod measurePeriod(RunLog log, HistorySource history) {
-    Optional<Long> start = log.findWorkloadStartMillis();
-    if (start.isPresent()) {
-      return new WorkloadPeriod(start.get(), start.get() + log.getWorkloadMillis());
-    }
+    return findPeriod(log).orElseGet(() -> measureTransactions(history));
+  }
+
+  public static Optional<WorkloadPeriod> findPeriod(RunLog log) {
+    return log.findWorkloadStartMillis()
+        .map(start -> new WorkloadPeriod(start, start + log.getWorkloadMillis()));
+  }
+
+  private static WorkloadPeriod measureTransactions(HistorySource history) {
     long count = history.getTransactionCount();
     if (count == 0) {
       return new WorkloadPeriod(0, 0);

@@ -29,6 +29,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -329,6 +330,23 @@ public final class RunLog {
 
   public List<CountsRecorded> getCounts() {
     return Collections.unmodifiableList(counts);
+  }
+
+  /** Groups the {@code records} of a run's worker streams by the index of their cluster. */
+  public <T> Map<Integer, List<T>> groupByCluster(List<T> records, ToIntFunction<T> streamId) {
+    TestConfiguration configuration = findRunStart().orElseThrow().configuration();
+    Map<Integer, Integer> clusterIndexByStream = new HashMap<>();
+    for (WorkerAssigned assignment : getWorkerAssignments()) {
+      clusterIndexByStream.put(
+          assignment.streamId(),
+          configuration.computeClusterShare(assignment.processIndex()).clusterIndex());
+    }
+    int defaultIndex = configuration.database().countClusters() == 1 ? 0 : -1;
+    return records.stream()
+        .collect(
+            Collectors.groupingBy(
+                record ->
+                    clusterIndexByStream.getOrDefault(streamId.applyAsInt(record), defaultIndex)));
   }
 
   public List<ActivityRecorded> getActivities() {

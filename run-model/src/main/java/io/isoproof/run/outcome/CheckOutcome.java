@@ -1,15 +1,19 @@
 package io.isoproof.run.outcome;
 
+import static java.util.stream.Collectors.joining;
+
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
+import io.isoproof.run.incident.ClusterAnomalies;
 import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.schedule.ClusterNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +35,8 @@ public record CheckOutcome(
 
   /**
    * Returns the first outcome that applies: unknown for gaps, invalid, unknown for a run that
-   * tested too little, a stuck fault, unhealthy, valid. It depends on the arguments alone.
+   * tested too little, a stuck fault, unhealthy, known anomalies, valid. It depends on the
+   * arguments alone.
    *
    * @param checked a result that ignores the log
    */
@@ -51,6 +56,11 @@ public record CheckOutcome(
                 affectsAllModels
                     || findAnnouncedType(List.of(model), checked, log.getAnnouncedAnomalies())
                         .isPresent());
+    if (result.verdict() == Verdict.INVALID
+        && run != null
+        && !ClusterAnomalies.listAppliedDeclarations(result, log).isEmpty()) {
+      return decideWithDeclarations(result, run, log, findings);
+    }
     if (result.verdict() == Verdict.INVALID) {
       List<Integer> invalidClusters =
           ProofClusters.listClusterIndexes(
@@ -83,6 +93,80 @@ public record CheckOutcome(
         listAllFindings(result, run, log));
   }
 
+  /** {@code result} is invalid, and {@code logFindings} are those that its reason would have. */
+  private static CheckOutcome decideWithDeclarations(
+      CheckResult result, RunEvidence run, RunLog log, List<Finding> logFindings) {
+    List<Finding> failures = listClusterFindings(run, FindingKind.ANOMALY);
+    List<Finding> known = listClusterFindings(run, FindingKind.KNOWN_ANOMALY);
+    if (!failures.isEmpty() || known.isEmpty()) {
+      CheckResult failed =
+          failures.isEmpty() ? result : result.withReason(describeClusters(failures, log));
+      return new CheckOutcome(
+          RunOutcome.Kind.INVALID, failed, run, listAllFindings(failed, run, log));
+    }
+    // A cluster without an anomaly has no finding for these.
+    List<Finding> doubts = new ArrayList<>();
+    Objects.requireNonNull(result.knownCheck())
+        .unknownReasonsByCluster()
+        .values()
+        .forEach(reason -> doubts.add(FindingKind.UNDECIDED.createFinding(reason)));
+    findAnnouncedType(result.models(), result, log.getAnnouncedAnomalies())
+        .map(MISSING_PROOF_FORMAT::formatted)
+        .map(FindingKind.UNPROVEN_ANOMALY::createFinding)
+        .ifPresent(doubts::add);
+
+    List<Finding> findings = listLogFindings(run, log, Integer.MAX_VALUE);
+    for (Finding doubt : doubts) {
+      if (findings.stream().noneMatch(finding -> finding.text().equals(doubt.text()))) {
+        findings.add(doubt);
+      }
+    }
+    findings.addAll(known);
+    findings.sort(Finding.PRECEDENCE);
+    List<String> sentences =
+        new ArrayList<>(
+            Finding.listTexts(
+                Stream.concat(
+                        logFindings.stream(), doubts.stream().limit(MAX_DESCRIBED_CLUSTER_COUNT))
+                    .toList()));
+    sentences.add(
+        result.anomalyCounts().stream()
+            .map(count -> count.type().toString())
+            .distinct()
+            .collect(joining(", ", "Every anomaly that the check found is known: ", ".")));
+    String reason = String.join(" ", sentences);
+    RunOutcome.Kind kind = Finding.decideKind(findings);
+    return new CheckOutcome(
+        kind,
+        kind == RunOutcome.Kind.UNKNOWN
+            ? result.withUnknownVerdict(reason)
+            : result.withReason(reason),
+        run,
+        List.copyOf(findings));
+  }
+
+  private static List<Finding> listClusterFindings(@Nullable RunEvidence run, FindingKind kind) {
+    return Stream.ofNullable(run)
+        .flatMap(evidence -> evidence.clusters().stream())
+        .flatMap(cluster -> cluster.findings().stream())
+        .filter(finding -> finding.kind() == kind)
+        .toList();
+  }
+
+  /** Returns the texts of the first {@code findings}, each of which has a cluster. */
+  private static String describeClusters(List<Finding> findings, RunLog log) {
+    if (!log.findRunStart().orElseThrow().configuration().database().namesClusters()) {
+      return findings.getFirst().text();
+    }
+    return findings.stream()
+            .limit(MAX_DESCRIBED_CLUSTER_COUNT)
+            .map(finding -> finding.cluster() + ": " + finding.text())
+            .collect(joining(" "))
+        + (findings.size() > MAX_DESCRIBED_CLUSTER_COUNT
+            ? " In all, " + findings.size() + " clusters are invalid."
+            : "");
+  }
+
   /** Unlike the reason, they include the checker's verdict and every cluster. */
   private static List<Finding> listAllFindings(
       CheckResult result, @Nullable RunEvidence run, RunLog log) {
@@ -92,10 +176,15 @@ public record CheckOutcome(
         .ifPresent(findings::add);
     if (!result.gaps().isEmpty()) {
       findings.addFirst(FindingKind.GAP.createFinding(result.reason()));
-    } else if (result.verdict() != Verdict.VALID) {
-      findings.add(
-          (result.verdict() == Verdict.INVALID ? FindingKind.ANOMALY : FindingKind.UNDECIDED)
-              .createFinding(result.reason()));
+    } else if (result.verdict() == Verdict.UNKNOWN) {
+      findings.add(FindingKind.UNDECIDED.createFinding(result.reason()));
+    } else if (result.verdict() == Verdict.INVALID) {
+      List<Finding> anomalies = listClusterFindings(run, FindingKind.ANOMALY);
+      findings.addAll(
+          anomalies.isEmpty()
+              ? List.of(FindingKind.ANOMALY.createFinding(result.reason()))
+              : anomalies);
+      findings.addAll(listClusterFindings(run, FindingKind.KNOWN_ANOMALY));
     }
     return findings.stream().sorted(Finding.PRECEDENCE).toList();
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.checker.Verdict;
 import io.isoproof.proof.AnomalyType;
+import io.isoproof.run.incident.ClusterAnomalies;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.RunLog;
@@ -49,17 +50,14 @@ public record ClusterOutcome(
     List<String> anomalyTypes =
         ProofClusters.listAnomalyTypes(
             log, result, workload.configuration().database().computeRunWideIndex(clusterIndex));
-    if (!anomalyTypes.isEmpty()) {
+    if (!ClusterAnomalies.listAppliedDeclarations(result, log).isEmpty()) {
+      findings.addAll(KnownAnomalyFindings.listFindings(workload, result, sweep));
+    } else if (!anomalyTypes.isEmpty()) {
       findings.add(
           (result.gaps().isEmpty() ? FindingKind.ANOMALY : FindingKind.GAP)
               .createFinding("Proven anomalies: " + String.join(", ", anomalyTypes) + "."));
     } else {
-      sweep
-          .map(ClusterSwept::lostKey)
-          .ifPresent(
-              key ->
-                  findings.add(
-                      FindingKind.UNPROVEN_ANOMALY.createFinding(describeUnprovenLoss(key))));
+      sweep.flatMap(ClusterOutcome::findUnprovenLoss).ifPresent(findings::add);
     }
     log.findStartFailure(clusterIndex)
         .map(cause -> workload.formatSubject() + " did not start: " + cause + ".")
@@ -104,8 +102,7 @@ public record ClusterOutcome(
   }
 
   /** An announcement without a cluster may be from any, unless a proof of its type explains it. */
-  private static Optional<AnomalyType> findUnprovenType(
-      CheckResult result, RunLog log, int clusterIndex) {
+  static Optional<AnomalyType> findUnprovenType(CheckResult result, RunLog log, int clusterIndex) {
     List<String> provenTypes =
         result.proofs().keySet().stream().map(AnomalyType::toString).toList();
     return CheckOutcome.findAnnouncedType(
@@ -144,6 +141,11 @@ public record ClusterOutcome(
     return outage
         .map(cause -> finding.withTime(cause.fault(), cause.timeMillis()))
         .or(() -> Optional.of(finding));
+  }
+
+  static Optional<Finding> findUnprovenLoss(ClusterSwept sweep) {
+    return Optional.ofNullable(sweep.lostKey())
+        .map(key -> FindingKind.UNPROVEN_ANOMALY.createFinding(describeUnprovenLoss(key)));
   }
 
   static String describeUnprovenLoss(long key) {

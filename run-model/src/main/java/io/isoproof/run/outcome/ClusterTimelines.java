@@ -4,7 +4,6 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ControlRecord.ActivityRecorded;
 import io.isoproof.run.log.ControlRecord.CountsRecorded;
 import io.isoproof.run.log.ControlRecord.PlanResumed;
-import io.isoproof.run.log.ControlRecord.WorkerAssigned;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.PlanPass;
 import io.isoproof.run.log.RunLog;
@@ -15,8 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Creates the timelines of one cluster from the records of its worker processes. */
@@ -32,9 +29,9 @@ record ClusterTimelines(
   static List<ClusterTimelines> groupRecords(
       TestConfiguration configuration, RunLog log, long workloadMillis) {
     Map<Integer, List<CountsRecorded>> counts =
-        groupByCluster(configuration, log, log.getCounts(), CountsRecorded::streamId);
+        log.groupByCluster(log.getCounts(), CountsRecorded::streamId);
     Map<Integer, List<ActivityRecorded>> activities =
-        groupByCluster(configuration, log, log.getActivities(), ActivityRecorded::streamId);
+        log.groupByCluster(log.getActivities(), ActivityRecorded::streamId);
     return IntStream.range(0, configuration.database().countClusters())
         .mapToObj(
             index ->
@@ -46,22 +43,6 @@ record ClusterTimelines(
                     counts.getOrDefault(index, List.of()),
                     activities.getOrDefault(index, List.of())))
         .toList();
-  }
-
-  private static <T> Map<Integer, List<T>> groupByCluster(
-      TestConfiguration configuration, RunLog log, List<T> records, ToIntFunction<T> streamId) {
-    Map<Integer, Integer> clusterIndexByStream = new HashMap<>();
-    for (WorkerAssigned assignment : log.getWorkerAssignments()) {
-      clusterIndexByStream.put(
-          assignment.streamId(),
-          configuration.computeClusterShare(assignment.processIndex()).clusterIndex());
-    }
-    int defaultIndex = configuration.database().countClusters() == 1 ? 0 : -1;
-    return records.stream()
-        .collect(
-            Collectors.groupingBy(
-                record ->
-                    clusterIndexByStream.getOrDefault(streamId.applyAsInt(record), defaultIndex)));
   }
 
   List<WorkerCounts> listCounts() {

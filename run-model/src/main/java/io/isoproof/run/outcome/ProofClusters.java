@@ -1,10 +1,9 @@
 package io.isoproof.run.outcome;
 
 import io.isoproof.checker.CheckResult;
-import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.proof.Proof;
-import io.isoproof.proof.ProofTransaction;
 import io.isoproof.run.config.TestConfiguration.DatabaseSection;
+import io.isoproof.run.incident.ProofWrites;
 import io.isoproof.run.log.AnnouncedAnomaly;
 import io.isoproof.run.log.RunLog;
 import java.util.List;
@@ -28,11 +27,25 @@ public final class ProofClusters {
         ? List.of()
         : proofs
             .flatMap(proof -> proof.transactions().stream())
-            .map(ProofClusters::computeClusterIndex)
+            .map(ProofWrites::computeClusterIndex)
             .map(database.get()::computeRunWideIndex)
             .distinct()
             .sorted()
             .toList();
+  }
+
+  /** Returns the proofs of forbidden anomalies in the cluster of {@code workload}, by type. */
+  static List<Proof> listProofs(ClusterWorkload workload, CheckResult result) {
+    int clusterIndex =
+        workload.configuration().database().computeRunWideIndex(workload.clusterIndex());
+    return result.proofs().values().stream()
+        .flatMap(List::stream)
+        .filter(
+            proof -> {
+              List<Integer> indexes = listClusterIndexes(workload.log(), Stream.of(proof));
+              return indexes.isEmpty() || indexes.contains(clusterIndex);
+            })
+        .toList();
   }
 
   /**
@@ -57,10 +70,6 @@ public final class ProofClusters {
 
   /** Returns the index of the proof's cluster among those of its run's history. */
   public static int computeClusterIndex(Proof proof) {
-    return computeClusterIndex(proof.transactions().getFirst());
-  }
-
-  private static int computeClusterIndex(ProofTransaction transaction) {
-    return KeyRanges.findCluster(Long.parseLong(transaction.operations().getFirst().key()));
+    return ProofWrites.computeClusterIndex(proof.transactions().getFirst());
   }
 }

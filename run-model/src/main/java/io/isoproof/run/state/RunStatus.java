@@ -45,6 +45,9 @@ public record RunStatus(
     Map<String, Long> anomalyCounts,
     @Nullable RunOutcome outcome,
     List<CellProgress> cells) {
+  /** Precedes, in {@code anomalyCounts}, each type with a proof that a declaration covers. */
+  public static final String KNOWN_PREFIX = "known ";
+
   private static final int MAX_LISTED_FAULT_COUNT = 3;
 
   public RunStatus {
@@ -216,6 +219,15 @@ public record RunStatus(
           anomalyTypes.stream()
               .map(this::formatAnomaly)
               .collect(Collectors.joining(", ", "anomalies: ", "")));
+    }
+    List<String> knownCounts =
+        anomalyCounts.keySet().stream()
+            .filter(name -> name.startsWith(KNOWN_PREFIX))
+            .sorted()
+            .map(name -> formatAnomaly(name).substring(KNOWN_PREFIX.length()))
+            .toList();
+    if (!knownCounts.isEmpty()) {
+      line.add("known: " + String.join(", ", knownCounts));
     }
     return line.toString();
   }

@@ -211,7 +211,8 @@ class IntervalGrouperTest {
   }
 
   private static Disruption createFault(int id, String node, long startSecond, long endSecond) {
-    return new Disruption(id, "crash " + node, List.of(node), startSecond * 1000, endSecond * 1000);
+    return new Disruption(
+        id, "crash", "crash " + node, List.of(node), startSecond * 1000, endSecond * 1000);
   }
 
   private void addCounts(
@@ -247,7 +248,7 @@ class IntervalGrouperTest {
                     .flatMap(count -> CountedInterval.splitCount(count).stream())
                     .toList())
             .stream()
-            .map(group -> group.createIncident("c1", period))
+            .map(group -> group.createIncident("c1", period, false, List.of()))
             .sorted(Incident.ORDER)
             .toList();
   }

@@ -304,7 +304,8 @@ class CheckOutcomeTest {
             List.of(),
             null,
             Map.of(0, Verdict.VALID),
-            List.of());
+            List.of(),
+            null);
     return CheckOutcome.decideOutcome(result, run.createLog());
   }
 

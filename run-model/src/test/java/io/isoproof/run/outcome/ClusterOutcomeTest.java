@@ -113,7 +113,8 @@ class ClusterOutcomeTest {
             List.of(),
             null,
             clusterVerdicts,
-            List.of());
+            List.of(),
+            null);
     return CheckOutcome.decideOutcome(result, run.createLog()).run().clusters();
   }
 }

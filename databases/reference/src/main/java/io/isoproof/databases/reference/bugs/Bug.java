@@ -54,9 +54,27 @@ public enum Bug {
    */
   public TransactionExecutor createExecutor(
       DocumentStore documents, double probability, Duration staleness) {
+    return createExecutor(documents, probability, staleness, 0);
+  }
+
+  /** Returns an executor that also has {@link #LOST_UPDATE}, with {@code lostUpdateProbability}. */
+  public TransactionExecutor createExecutor(
+      DocumentStore documents,
+      double probability,
+      Duration staleness,
+      double lostUpdateProbability) {
+    if ((this == NONE || this == SKIPPED_FSYNC) && lostUpdateProbability == 0) {
+      return new TransactionExecutor(documents);
+    }
+    DefectiveExecutor executor = createDefect(documents, probability, staleness);
+    executor.setLostUpdateProbability(this == LOST_UPDATE ? probability : lostUpdateProbability);
+    return executor;
+  }
+
+  private DefectiveExecutor createDefect(
+      DocumentStore documents, double probability, Duration staleness) {
     return switch (this) {
-      case NONE, SKIPPED_FSYNC -> new TransactionExecutor(documents);
-      case LOST_UPDATE -> new LostUpdateExecutor(documents, probability);
+      case NONE, SKIPPED_FSYNC, LOST_UPDATE -> new DefectiveExecutor(documents, 0);
       case READ_SKEW -> new ReadSkewExecutor(documents, probability, staleness);
       case LONG_FORK -> new LongForkExecutor(documents, probability, staleness);
       case DIRTY_READ -> new DirtyReadExecutor(documents, probability);

@@ -4,38 +4,38 @@ import io.isoproof.databases.reference.storage.DocumentStore;
 import io.isoproof.databases.reference.transaction.TransactionExecutor;
 import io.isoproof.databases.reference.transaction.TransactionRequest;
 import io.netty.buffer.ByteBuf;
-import java.util.SplittableRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a defect fires. Each transaction sets a trigger with the configured probability, and
- * the next transaction that the defect can affect consumes it. Thus a rare defect is not spent on
- * transactions that it leaves unchanged. Guarded, like its subclasses, by the transaction engine's
- * monitor.
+ * Runs the defect of a subclass, and the {@link LostUpdate} that can accompany it. Guarded, like
+ * its subclasses, by the transaction engine's monitor.
  */
-abstract class DefectiveExecutor extends TransactionExecutor {
+class DefectiveExecutor extends TransactionExecutor {
   private static final Logger LOGGER = LoggerFactory.getLogger(DefectiveExecutor.class);
 
   /** Bounds the log of a frequent defect. */
   private static final int MAX_LOGGED_FIRING_COUNT = 100;
 
-  private final SplittableRandom random = new SplittableRandom();
-  private final double probability;
-  private boolean triggered;
-  private long firingCount;
+  private final Trigger trigger;
+  private Trigger lostUpdateTrigger = new Trigger(0);
 
   DefectiveExecutor(DocumentStore documents, double probability) {
     super(documents);
-    this.probability = probability;
+    trigger = new Trigger(probability);
+  }
+
+  void setLostUpdateProbability(double probability) {
+    lostUpdateTrigger = new Trigger(probability);
   }
 
   @Override
   protected boolean executeTransaction(TransactionRequest transaction, ByteBuf output) {
-    triggered |= random.nextDouble() < probability;
-    long previousFiringCount = firingCount;
+    trigger.startTransaction();
+    lostUpdateTrigger.startTransaction();
     boolean mayCommit = super.executeTransaction(transaction, output);
-    if (firingCount > previousFiringCount && firingCount <= MAX_LOGGED_FIRING_COUNT) {
+    if (trigger.hasFiredWithin(MAX_LOGGED_FIRING_COUNT)
+        || lostUpdateTrigger.hasFiredWithin(MAX_LOGGED_FIRING_COUNT)) {
       LOGGER.info(
           "The bug fired in the transaction with {}, which {}.",
           transaction.getAppends(),
@@ -44,11 +44,14 @@ abstract class DefectiveExecutor extends TransactionExecutor {
     return mayCommit;
   }
 
-  /** Returns whether the defect fires now. */
+  @Override
+  protected boolean hasConflict(TransactionRequest transaction, long key) {
+    return super.hasConflict(transaction, key)
+        && !(LostUpdate.escapesCheck(transaction, key) && lostUpdateTrigger.tryFire());
+  }
+
+  /** Returns whether the defect of the subclass fires now. */
   final boolean consumeTrigger() {
-    boolean fires = triggered;
-    triggered = false;
-    firingCount += fires ? 1 : 0;
-    return fires;
+    return trigger.tryFire();
   }
 }

@@ -51,8 +51,7 @@ public final class NodeMain {
     CheckpointStore checkpoints = new CheckpointStore(arguments.directory().resolve("checkpoint"));
     LOGGER.info("Starting from the checkpoint at {} with {}", checkpoints.getPosition(), options);
     DocumentStore documents = new DocumentStore(checkpoints);
-    TransactionExecutor executor =
-        options.bug().createExecutor(documents, options.bugProbability(), options.staleness());
+    TransactionExecutor executor = options.createExecutor(documents);
     TransactionEngine engine = new TransactionEngine(documents, executor, options.readConcern());
     RequestPacing pacing = new RequestPacing(Runtime.getRuntime().availableProcessors());
     Replica replica =

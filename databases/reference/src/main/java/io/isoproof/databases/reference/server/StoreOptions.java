@@ -2,7 +2,9 @@ package io.isoproof.databases.reference.server;
 
 import io.isoproof.api.PluginOption;
 import io.isoproof.databases.reference.bugs.Bug;
+import io.isoproof.databases.reference.storage.DocumentStore;
 import io.isoproof.databases.reference.transaction.ReadConcern;
+import io.isoproof.databases.reference.transaction.TransactionExecutor;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Objects;
 public record StoreOptions(
     Bug bug,
     double bugProbability,
+    double lostUpdateProbability,
     Duration staleness,
     int retainedEntryCount,
     ReadConcern readConcern) {
@@ -25,6 +28,11 @@ public record StoreOptions(
   private static final PluginOption BUG_PROBABILITY =
       PluginOption.ofText(
           "bug-probability", "The probability that a transaction triggers the bug", "1");
+  private static final PluginOption LOST_UPDATE_PROBABILITY =
+      PluginOption.ofText(
+          "lost-update-probability",
+          "The probability that a transaction also triggers lost-update, beside another bug",
+          null);
   private static final PluginOption STALENESS =
       PluginOption.ofText(
           "staleness-ms",
@@ -46,6 +54,7 @@ public record StoreOptions(
       List.of(
           BUG,
           BUG_PROBABILITY,
+          LOST_UPDATE_PROBABILITY,
           STALENESS,
           RETAINED_ENTRIES,
           READ_CONCERN,
@@ -58,14 +67,24 @@ public record StoreOptions(
    */
   public static StoreOptions parseOptions(Map<String, String> options) {
     Bug bug = Bug.parseOptionValue(getText(options, BUG));
+    boolean addsLostUpdate = options.containsKey(LOST_UPDATE_PROBABILITY.name());
+    if (addsLostUpdate && bug == Bug.LOST_UPDATE) {
+      throw new IllegalArgumentException(
+          "database option 'lost-update-probability' adds lost-update to another bug. With bug: lost-update, set 'bug-probability'");
+    }
     return new StoreOptions(
         bug,
         parseNumber(options, BUG_PROBABILITY, 0, 1),
+        addsLostUpdate ? parseNumber(options, LOST_UPDATE_PROBABILITY, 0, 1) : 0,
         options.containsKey(STALENESS.name())
             ? Duration.ofMillis((long) parseNumber(options, STALENESS, 1, 2_000))
             : bug.getDefaultStaleness(),
         (int) parseNumber(options, RETAINED_ENTRIES, 100, 1_000_000),
         ReadConcern.valueOf(getText(options, READ_CONCERN).toUpperCase(Locale.ROOT)));
+  }
+
+  public TransactionExecutor createExecutor(DocumentStore documents) {
+    return bug.createExecutor(documents, bugProbability, staleness, lostUpdateProbability);
   }
 
   private static String getText(Map<String, String> options, PluginOption option) {

@@ -17,7 +17,7 @@ class StoreOptionsTest {
     assertThat(StoreOptions.parseOptions(Map.of("bug", "Stale-Read", "bug-probability", "1e-7")))
         .isEqualTo(
             new StoreOptions(
-                Bug.STALE_READ, 1e-7, Duration.ofMillis(50), 131_072, ReadConcern.MAJORITY));
+                Bug.STALE_READ, 1e-7, 0, Duration.ofMillis(50), 131_072, ReadConcern.MAJORITY));
   }
 
   @ParameterizedTest
@@ -25,6 +25,7 @@ class StoreOptionsTest {
     "bug, lost-read",
     "bug-probability, 2",
     "bug-probability, NaN",
+    "lost-update-probability, -1",
     "staleness-ms, 50ms",
     "retained-log-entries, 0"
   })
