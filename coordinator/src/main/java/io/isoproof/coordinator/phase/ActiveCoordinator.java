@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.phase;
 
+import java.util.ArrayList;
 import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.RunEnd;
@@ -256,14 +257,29 @@ final class ActiveCoordinator {
                     recorder ->
                         recorder.name() + (manifest.usesFleet() ? " on " + recorder.agent() : ""))
                 .collect(Collectors.joining(", ")));
+    // A fleet would keep the nodes of a run whose recorders never start.
+    List<Placement.Location> unstartedNodes =
+        new ArrayList<>(manifest.usesFleet() ? List.of() : context.getPlacement().nodes());
     loop.runUntil(
         () -> {
+          unstartedNodes.removeIf(this::tryStartNewNode);
           StartupPhase.rejectFailure(recorders.findStartFailure());
           return recorders.hasMajority() || host.isStopRequested();
         },
         context.getTimeouts().startup());
     loop.runUntil(() -> recorders.areAllActive() || host.isStopRequested(), RECONNECTION_TIMEOUT);
     return recorders.hasMajority();
+  }
+
+  /**
+   * A first coordinator needs no log to know that {@code node} has no data. After a refusal, the
+   * node's supervisor repeats the request and reports the reason.
+   */
+  private boolean tryStartNewNode(Placement.Location node) {
+    Optional<AgentSession> agent = fleet.findReadyAgent(node.agent());
+    agent.ifPresent(
+        session -> session.startProcess(new AgentRequest.StartNode(node.name(), false), _ -> {}));
+    return agent.isPresent();
   }
 
   /** Returns the predecessors' log, or an empty one if no majority of recorders answers. */
