@@ -63,6 +63,7 @@ abstract sealed class PassStep extends SweepStep permits MarkerStep, ReadStep, C
     cluster.nodes.stream()
         .filter(node -> node.hasUnansweredRead() || node.canCatchUp())
         .forEach(node -> node.sampleSilence(cluster.mayLackQuorum(node)));
+    cluster.reads.cancelReadsOfLostNodes();
     if (cluster.tasks.hasTasks() || nowMillis < nextPassMillis) {
       return;
     }

@@ -11,6 +11,7 @@ import io.isoproof.workload.WorkerRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +40,9 @@ final class PendingReads {
 
   /** The keys of each share that {@link SweptNode#readKeyCount} includes. A share can repeat. */
   private final Map<NodeRead, Long> recentKeyCounts = new HashMap<>();
+
+  /** The reads of each task of the last pass. */
+  private final Map<Long, List<NodeRead>> readsByTaskId = new LinkedHashMap<>();
 
   /** Whatever a reader leaves unread goes to the cluster's processes. */
   private boolean isFirstPass;
@@ -126,6 +130,7 @@ final class PendingReads {
    * @param ignoredValues as in {@link KeySelection.Listed}
    */
   void startPass(Set<Long> ignoredValues) {
+    readsByTaskId.clear();
     indexDifferences.startPass();
     assignSharedRanges();
     List<List<NodeRead>> readsByTask =
@@ -194,21 +199,44 @@ final class PendingReads {
         ranges.addAll(older.ranges());
       }
     }
-    tasks.addTask(
-        taskId ->
-            new WorkerRequest.Read(taskId, taskReads, plan.selectDigests(clusterIndex, ranges)),
-        taskReads.stream()
-            .map(read -> nodes.get(read.nodeIndex()).lastFailedHosts)
-            // A node that failed from every host would cancel the other nodes' preferences.
-            .filter(tasks::hasProcessOutside)
-            .flatMap(List::stream)
-            .collect(toSet()),
-        reader,
-        (result, origin) -> {
-          for (int index = 0; index < taskReads.size(); index++) {
-            recordResult(taskReads.get(index), result.reads().get(index), origin.host());
+    long id =
+        tasks.addTask(
+            taskId ->
+                new WorkerRequest.Read(taskId, taskReads, plan.selectDigests(clusterIndex, ranges)),
+            taskReads.stream()
+                .map(read -> nodes.get(read.nodeIndex()).lastFailedHosts)
+                // A node that failed from every host would cancel the other nodes' preferences.
+                .filter(tasks::hasProcessOutside)
+                .flatMap(List::stream)
+                .collect(toSet()),
+            reader,
+            (result, origin) -> {
+              for (int index = 0; index < taskReads.size(); index++) {
+                recordResult(taskReads.get(index), result.reads().get(index), origin.host());
+              }
+            });
+    readsByTaskId.put(id, taskReads);
+  }
+
+  /**
+   * Ends the tasks that read only lost nodes, so that the pass does not wait for their timeouts.
+   */
+  void cancelReadsOfLostNodes() {
+    readsByTaskId.forEach(
+        (id, taskReads) -> {
+          if (taskReads.stream().allMatch(read -> nodes.get(read.nodeIndex()).isLost())
+              && tasks.cancelTask(id)) {
+            taskReads.forEach(this::restoreRead);
           }
         });
+  }
+
+  private void restoreRead(NodeRead read) {
+    if (read.keys() instanceof KeySelection.Older older && !plan.readsOlderKeysOnEveryNode()) {
+      sharedRanges.addAll(older.ranges());
+    } else {
+      reads.add(read);
+    }
   }
 
   private void recordResult(NodeRead read, ReadResult result, String host) {

@@ -120,8 +120,11 @@ final class WorkerTasks {
     addTask(requestFactory, avoidedHosts, null, listener);
   }
 
-  /** As {@link #addTask}, but the task goes first to {@code reader}, unless that is null. */
-  void addTask(
+  /**
+   * As {@link #addTask}, but the task goes first to {@code reader}, unless that is null. Returns
+   * the task's ID.
+   */
+  long addTask(
       LongFunction<WorkerRequest> requestFactory,
       Set<String> avoidedHosts,
       @Nullable WorkerSlot reader,
@@ -136,6 +139,14 @@ final class WorkerTasks {
             listener,
             new ArrayList<>(),
             new HashSet<>()));
+    return id;
+  }
+
+  /** Returns false if the task has already ended. */
+  boolean cancelTask(long id) {
+    Optional<Task> running = tasks.stream().filter(task -> task.id() == id).findAny();
+    running.ifPresent(this::removeTask);
+    return running.isPresent();
   }
 
   void cancelTasks() {

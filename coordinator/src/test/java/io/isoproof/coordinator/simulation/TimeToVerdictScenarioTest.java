@@ -62,6 +62,14 @@ class TimeToVerdictScenarioTest {
     System.out.println("longest time to the verdict without " + names + ": " + maxMillis + " ms");
   }
 
+  @Test
+  void passOverALostNodeEndsWithItsLoss() {
+    // The failure's time, timeouts.agent, the other machines' probes, and the remaining phases.
+    for (int offsetMillis = 3_000; offsetMillis < 8_000; offsetMillis += 1_000) {
+      verifyVerdictTime(List.of("node-1"), FailureKind.CRASH, offsetMillis, offsetMillis + 19_000);
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"HEALING", "SWEEPING", "SEALING", "CHECKING"})
   void reportedTimeIncludesTheWaitForATakeover(RunPhase phase) {
