@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.phase;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.RunEnd;
@@ -258,11 +260,13 @@ final class ActiveCoordinator {
                         recorder.name() + (manifest.usesFleet() ? " on " + recorder.agent() : ""))
                 .collect(Collectors.joining(", ")));
     // A fleet would keep the nodes of a run whose recorders never start.
-    List<Placement.Location> unstartedNodes =
-        new ArrayList<>(manifest.usesFleet() ? List.of() : context.getPlacement().nodes());
+    Queue<Placement.Location> unstartedNodes =
+        new ArrayDeque<>(manifest.usesFleet() ? List.of() : context.getPlacement().nodes());
     loop.runUntil(
         () -> {
-          unstartedNodes.removeIf(this::tryStartNewNode);
+          while (!unstartedNodes.isEmpty() && tryStartNewNode(unstartedNodes.element())) {
+            unstartedNodes.remove();
+          }
           StartupPhase.rejectFailure(recorders.findStartFailure());
           return recorders.hasMajority() || host.isStopRequested();
         },
