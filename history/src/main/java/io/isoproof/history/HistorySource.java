@@ -36,6 +36,11 @@ public interface HistorySource extends AutoCloseable {
     readBlock(blockIndex, target);
   }
 
+  /** Returns a block's bounds, if they are stored with it. */
+  default Optional<BlockBounds> findBounds(int blockIndex) {
+    return Optional.empty();
+  }
+
   /** Decodes a block's keys. The other columns are left unspecified. */
   default void readKeys(int blockIndex, TransactionBlock target) {
     readOperations(blockIndex, target);

@@ -1,7 +1,5 @@
 package io.isoproof.coordinator.phase;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.isoproof.agent.protocol.AgentDescription.Availability;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.RunEnd;
@@ -32,9 +30,10 @@ import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

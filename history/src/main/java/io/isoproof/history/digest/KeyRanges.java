@@ -69,6 +69,11 @@ public final class KeyRanges {
     return (key & -KEYS_PER_CLUSTER) + getFirstKey(findRange(key));
   }
 
+  /** Returns the last key of the range of {@code key}. */
+  public static long findLastKey(long key) {
+    return (key & -KEYS_PER_CLUSTER) + getLastKey(findRange(key));
+  }
+
   /** Returns the first key of {@code range}, relative to its cluster's first key. */
   public static long getFirstKey(int range) {
     if (range >= FIRST_LANE_RANGE) {

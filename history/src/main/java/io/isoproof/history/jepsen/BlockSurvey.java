@@ -1,13 +1,13 @@
 package io.isoproof.history.jepsen;
 
+import io.isoproof.history.BlockBounds;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.select.KeyScan;
 import io.isoproof.history.select.ParallelBlockReader;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,21 +20,19 @@ final class BlockSurvey {
   private final HistorySource history;
   private final int threadCount;
 
-  private final List<BlockSummary> summaries;
-  private final long originMicros;
+  /** Without their keys. */
+  private final List<BlockBounds> summaries;
 
-  /** {@code wallMicros} leaves out unknown times. */
-  private record BlockSummary(LongSummaryStatistics wallMicros, long maxProcess) {}
+  private final long originMicros;
 
   BlockSurvey(HistorySource history, @Nullable Long workloadStartMicros, int threadCount) {
     this.history = history;
     this.threadCount = threadCount;
     summaries =
-        new ParallelBlockReader(history::readWallTimes, threadCount)
-            .mapBlocks(streamAllBlocks(), (_, block) -> summarizeBlock(block))
+        new ParallelBlockReader((_, _) -> {}, threadCount)
+            .mapBlocks(streamAllBlocks(), (index, buffer) -> summarizeBlock(history, index, buffer))
             .toList();
-    long firstMicros =
-        summaries.stream().mapToLong(block -> block.wallMicros().getMin()).min().orElse(0);
+    long firstMicros = summaries.stream().mapToLong(BlockBounds::minWallMicros).min().orElse(0);
     originMicros =
         workloadStartMicros == null ? firstMicros : Math.min(firstMicros, workloadStartMicros);
   }
@@ -45,7 +43,7 @@ final class BlockSurvey {
   }
 
   long getMaxProcess() {
-    return summaries.stream().mapToLong(BlockSummary::maxProcess).max().orElse(-1);
+    return summaries.stream().mapToLong(BlockBounds::maxProcess).max().orElse(-1);
   }
 
   IntStream streamAllBlocks() {
@@ -54,10 +52,11 @@ final class BlockSurvey {
 
   /** Returns false if no transaction of a block starts in the time range of {@code filter}. */
   boolean overlapsTimeRange(int blockIndex, ExportFilter filter) {
-    LongSummaryStatistics times = summaries.get(blockIndex).wallMicros();
+    BlockBounds bounds = summaries.get(blockIndex);
     return !filter.hasTimeRange()
-        || (times.getCount() > 0
-            && filter.overlapsTimes(times.getMin() - originMicros, times.getMax() - originMicros));
+        || (bounds.minWallMicros() <= bounds.maxWallMicros()
+            && filter.overlapsTimes(
+                bounds.minWallMicros() - originMicros, bounds.maxWallMicros() - originMicros));
   }
 
   /** Returns those of {@code blockIndexes} with a key that passes the thread-safe {@code test}. */
@@ -65,15 +64,18 @@ final class BlockSurvey {
     return new KeyScan(history, threadCount).selectBlocks(blockIndexes, test);
   }
 
-  private static BlockSummary summarizeBlock(TransactionBlock block) {
-    LongSummaryStatistics times = new LongSummaryStatistics();
-    long maxProcess = -1;
-    for (int row = 0; row < block.getRowCount(); row++) {
-      maxProcess = Math.max(maxProcess, block.getProcesses()[row]);
-      if (block.getWallStartMicros()[row] != Timing.UNKNOWN) {
-        times.accept(block.getWallStartMicros()[row]);
-      }
+  private static BlockBounds summarizeBlock(
+      HistorySource history, int blockIndex, TransactionBlock block) {
+    BlockBounds stored = history.findBounds(blockIndex).orElse(null);
+    if (stored != null) {
+      return new BlockBounds(
+          stored.minWallMicros(), stored.maxWallMicros(), stored.maxProcess(), 0, LongList.of());
     }
-    return new BlockSummary(times, maxProcess);
+    history.readWallTimes(blockIndex, block);
+    BlockBounds.Builder builder = new BlockBounds.Builder();
+    for (int row = 0; row < block.getRowCount(); row++) {
+      builder.addRow(block.getWallStartMicros()[row], block.getProcesses()[row]);
+    }
+    return builder.buildBounds(LongList.of());
   }
 }

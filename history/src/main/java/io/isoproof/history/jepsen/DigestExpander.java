@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.KeyIntervals;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.codec.ByteReader;
@@ -21,7 +22,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongImmutableList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -130,10 +130,12 @@ final class DigestExpander implements AutoCloseable {
   /** Stores the lists of {@code reads}, which have the same batch counts. */
   private void storeLists(HistorySource history, List<DigestRead> reads, BlockSurvey survey) {
     Map<Integer, Long> batchCounts = reads.getFirst().batchCounts();
-    LongSet firstKeys =
-        LongOpenHashSet.toSet(reads.stream().mapToLong(read -> read.digest().firstKey()));
     Map<Long, IntList> blocksByRange = new HashMap<>();
-    LongPredicate isSelected = key -> firstKeys.contains(KeyRanges.findFirstKey(key));
+    LongPredicate isSelected =
+        KeyIntervals.ofIntervals(
+            LongOpenHashSet.toSet(reads.stream().mapToLong(read -> read.digest().firstKey())),
+            KeyRanges::findFirstKey,
+            KeyRanges::findLastKey);
     LongestReads longestReads = new LongestReads(history, batchCounts, isSelected);
     for (int index :
         survey.selectBlocksWithKey(survey.streamAllBlocks(), isSelected).stream().toArray()) {

@@ -3,6 +3,7 @@ package io.isoproof.history.jepsen;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.history.HistorySource;
+import io.isoproof.history.KeyIntervals;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
@@ -40,7 +41,7 @@ final class TransactionSelector {
     if (filter.keyNames().isEmpty()) {
       blocksInRange.forEach(blocks::set);
     } else {
-      blocks.or(survey.selectBlocksWithKey(blocksInRange, this::isSelectedKey));
+      blocks.or(survey.selectBlocksWithKey(blocksInRange, keyTest));
       digests.streamRanks().mapToInt(history::findBlockIndex).forEach(blocks::set);
     }
     if (filter.hasTimeRange()) {
@@ -50,7 +51,8 @@ final class TransactionSelector {
         collectReadElements(history.getBlockBase(index), block);
       }
       blocks.or(
-          survey.selectBlocksWithKey(survey.streamAllBlocks(), readElementsByKey::containsKey));
+          survey.selectBlocksWithKey(
+              survey.streamAllBlocks(), KeyIntervals.ofKeys(readElementsByKey.keySet())));
     }
   }
 

@@ -1,11 +1,13 @@
 package io.isoproof.history.run;
 
+import io.isoproof.history.BlockBounds;
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.ClockMeasurement;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.Gap;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.InMemoryHistory;
+import io.isoproof.history.KeyIntervals;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SupplementaryTimeline;
 import io.isoproof.history.Timing;
@@ -109,6 +111,11 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
     } else {
       unpaired.readBlock(0, target);
     }
+  }
+
+  @Override
+  public Optional<BlockBounds> findBounds(int blockIndex) {
+    return isStored(blockIndex) ? blocks.findBounds(blockIndex) : Optional.empty();
   }
 
   @Override
@@ -238,7 +245,7 @@ abstract sealed class BlockHistory implements HistorySource permits RunHistory, 
     // A sparse table rejects most keys at their first slot.
     LongSet keys = new LongOpenHashSet(keyNames.size(), /* f= */ 0.02f);
     keyNames.forEach(name -> keys.add(Long.parseLong(name)));
-    return keys::contains;
+    return KeyIntervals.ofKeys(keys);
   }
 
   @Override

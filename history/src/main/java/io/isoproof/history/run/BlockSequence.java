@@ -1,5 +1,6 @@
 package io.isoproof.history.run;
 
+import io.isoproof.history.BlockBounds;
 import io.isoproof.history.ClockEvidence;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.Outcome;
@@ -233,6 +234,10 @@ final class BlockSequence {
   }
 
   /** The set of keys does not depend on the order of rows, so that order need not be saved. */
+  Optional<BlockBounds> findBounds(int blockIndex) {
+    return blocks.get(blockIndex).readSection(Segment::readBounds);
+  }
+
   void readKeys(int blockIndex, TransactionBlock target) {
     RowDecoder decoder = Objects.requireNonNullElseGet(idleDecoders.poll(), RowDecoder::new);
     var _ =

@@ -1,5 +1,6 @@
 package io.isoproof.history.segment;
 
+import io.isoproof.history.BlockBounds;
 import io.isoproof.history.PrefixPool;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.CompletionColumns;
@@ -36,6 +37,7 @@ final class RowEncoder {
   private final LongArrayList lengths = new LongArrayList();
 
   private final Dictionary keys = new Dictionary();
+  private BlockBounds.Builder bounds = new BlockBounds.Builder();
   private final PrefixPool pool = new PrefixPool();
   private final LongArrayList elements = new LongArrayList();
   private final LongArrayList newOffsets = new LongArrayList();
@@ -58,6 +60,7 @@ final class RowEncoder {
     readLists.clear();
     keys.clear();
     pool.clear();
+    bounds = new BlockBounds.Builder();
     processes = Stream.generate(Dictionary::new).limit(streamCount).toList();
     previousEnds = new long[streamCount];
   }
@@ -78,6 +81,10 @@ final class RowEncoder {
     keys.addIndexes(requests.keys, keyIndexes);
     pool.setKeyCount(keys.getValues().size());
     addReads(firstOperation, completions);
+  }
+
+  BlockBounds buildBounds() {
+    return bounds.buildBounds(keys.getValues());
   }
 
   void writeSection(ColumnWriter columns) {
@@ -116,6 +123,11 @@ final class RowEncoder {
       long endStamp = completions.endStamps.getLong(row);
       endDeltas.add(ZigZag.encode(endStamp - previousEnd));
       previousEnd = endStamp;
+      bounds.addRow(
+          endStamp
+              - completions.durations.getLong(row)
+              + completions.wallStartDifferences.getLong(row),
+          completions.processes.getLong(row));
     }
     previousEnds[streamIndex] = previousEnd;
     durations.addAll(completions.durations);

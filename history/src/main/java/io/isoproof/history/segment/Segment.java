@@ -2,6 +2,7 @@ package io.isoproof.history.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import io.isoproof.history.BlockBounds;
 import io.isoproof.history.ControlRecord;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.batch.Batch;
@@ -23,6 +24,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
@@ -40,6 +42,7 @@ public final class Segment {
 
   private static final int MAGIC = 0x49534547; // "ISEG"
   private static final int VERSION = 1;
+  private static final int HAS_BOUNDS = 1;
   private static final int PREFIX_BYTES = 2 * Integer.BYTES;
 
   private final String name;
@@ -47,6 +50,10 @@ public final class Segment {
   private final int length;
   private final SegmentSummary summary;
   private final LongList invocationEnds;
+
+  /** The position of the bounds in the summary, or 0. Few readers need them. */
+  private final int boundsOffset;
+
   private final Map<Section, Extent> extents = new EnumMap<>(Section.class);
 
   private record Extent(int offset, int length) {}
@@ -84,6 +91,9 @@ public final class Segment {
     for (int index = 0; index < invocationEnds.size() && reader.getRemaining() > 0; index++) {
       invocationEnds.set(index, reader.readBoundedLong("invocation end", 2 * Batch.MAX_SEQUENCE));
     }
+    // An older summary ends here, or has padding.
+    boundsOffset =
+        reader.getRemaining() > 0 && reader.readByte() == HAS_BOUNDS ? reader.getPosition() : 0;
   }
 
   private Segment(Segment original, StreamTable table) {
@@ -91,6 +101,7 @@ public final class Segment {
     bytes = original.bytes;
     length = original.length;
     extents.putAll(original.extents);
+    boundsOffset = original.boundsOffset;
     invocationEnds = table.getInvocationEnds();
     summary =
         new SegmentSummary(
@@ -132,7 +143,10 @@ public final class Segment {
 
   /** Returns the contents of a segment file with the given checksummed sections. */
   static byte[] assembleFile(
-      SegmentSummary summary, long[] invocationEnds, Map<Section, byte[]> sections) {
+      SegmentSummary summary,
+      long[] invocationEnds,
+      BlockBounds bounds,
+      Map<Section, byte[]> sections) {
     ByteWriter header = new ByteWriter();
     header.writeByte(VERSION);
     summary.writeTo(header);
@@ -142,6 +156,8 @@ public final class Segment {
       sectionBytes += section.length;
     }
     Arrays.stream(invocationEnds).forEach(header::writeUnsigned);
+    header.writeByte(HAS_BOUNDS);
+    bounds.writeTo(header);
     int minLength = summary.payloadBytes() / MAX_EXPANSION_RATIO;
     header.writeBytes(new byte[Math.max(0, minLength - sectionBytes)]);
     byte[] headerBytes = header.toChecksummedArray();
@@ -154,6 +170,20 @@ public final class Segment {
 
   public SegmentSummary getSummary() {
     return summary;
+  }
+
+  /** Returns empty for a segment of an earlier release. */
+  public Optional<BlockBounds> readBounds() {
+    if (boundsOffset == 0) {
+      return Optional.empty();
+    }
+    int summaryLength = requireNonNull(extents.get(Section.ROWS)).offset() - PREFIX_BYTES;
+    ByteReader reader =
+        ByteReader.ofChecksummed(
+            readExtent(bytes, length, new Extent(PREFIX_BYTES, summaryLength), new byte[0]),
+            summaryLength);
+    reader.skipBytes(boundsOffset);
+    return Optional.of(BlockBounds.readFrom(reader));
   }
 
   /** Returns the highest {@link Batch#getInvocationEnd} among the batches of one stream. */

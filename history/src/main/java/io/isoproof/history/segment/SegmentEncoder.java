@@ -82,7 +82,7 @@ public final class SegmentEncoder {
             clocks.findFirstSample(),
             clocks.getLastSamples(),
             handovers);
-    return Segment.assembleFile(summary, invocationEnds, sections);
+    return Segment.assembleFile(summary, invocationEnds, rows.buildBounds(), sections);
   }
 
   private void startSegment(int streamCount) {

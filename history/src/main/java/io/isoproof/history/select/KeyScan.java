@@ -5,6 +5,7 @@ import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.TransactionBlock;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,16 +18,27 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Finds the transactions on a few keys. Only the key dictionary of a block without one of them is
- * decoded. Each key test must be thread-safe.
+ * Finds the transactions on a few keys. Of a block without one of them, it reads only the bounds or
+ * the key dictionary. Each key test must be thread-safe.
  */
 public record KeyScan(HistorySource history, int threadCount) {
   /** Returns those of {@code blockIndexes} with a key that passes {@code keyTest}. */
   public BitSet selectBlocks(IntStream blockIndexes, LongPredicate keyTest) {
     BitSet selected = new BitSet();
+    int[] candidates =
+        blockIndexes
+            .parallel()
+            .filter(
+                index ->
+                    history
+                        .findBounds(index)
+                        .map(bounds -> bounds.mayHaveKey(keyTest))
+                        .orElse(true))
+            .toArray();
     new ParallelBlockReader(history::readKeys, threadCount)
         .mapBlocks(
-            blockIndexes, (index, block) -> selectKeys(block, keyTest).isEmpty() ? -1 : index)
+            Arrays.stream(candidates),
+            (index, block) -> selectKeys(block, keyTest).isEmpty() ? -1 : index)
         .filter(index -> index >= 0)
         .forEach(selected::set);
     return selected;

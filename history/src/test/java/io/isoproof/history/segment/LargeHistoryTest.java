@@ -2,6 +2,7 @@ package io.isoproof.history.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.history.BlockBounds;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.Timing;
 import io.isoproof.history.batch.Batch;
@@ -53,7 +54,11 @@ class LargeHistoryTest {
               ROW_COUNT, 4 * ROW_COUNT, ranges, LongList.of(0), null, List.of(), List.of());
       Files.write(
           copy.resolve(RunLayout.getSegmentName(sequence)),
-          Segment.assembleFile(summary, new long[1], sections));
+          Segment.assembleFile(
+              summary,
+              new long[1],
+              new BlockBounds.Builder().buildBounds(LongList.of()),
+              sections));
     }
     Seal seal = new Seal(1, Map.of(0, (long) SEGMENT_COUNT));
     Files.write(copy.resolve(RunLayout.SEAL_FILE), seal.toBytes());

@@ -5,24 +5,31 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 
 import com.sun.management.ThreadMXBean;
+import io.isoproof.history.BlockBounds;
 import io.isoproof.history.ClockSample;
 import io.isoproof.history.HistoryFormatException;
+import io.isoproof.history.KeyIntervals;
 import io.isoproof.history.Outcome;
 import io.isoproof.history.QueryKind;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.Timing;
+import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.batch.Batch;
 import io.isoproof.history.batch.BatchDecoder;
 import io.isoproof.history.batch.BatchEncoder;
 import io.isoproof.history.batch.BatchVisitor;
 import io.isoproof.history.batch.Completion;
 import io.isoproof.history.batch.Request;
+import io.isoproof.history.codec.ByteReader;
 import io.isoproof.history.codec.ByteWriter;
 import io.isoproof.history.simulation.SimulatedRun;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -42,6 +49,42 @@ class SegmentsTest {
       int from = random.nextInt(batches.size());
       assertRoundTrip(batches.subList(from, random.nextInt(from, batches.size()) + 1));
     }
+  }
+
+  @Test
+  void boundsAreThoseOfTheDecodedRows() {
+    List<Batch> batches = SimulatedRun.createShortRun(3).getBatches();
+    Segment segment = Segment.ofArray(Segments.encode(batches.subList(0, batches.size() / 2)));
+    TransactionBlock block = new TransactionBlock();
+    new RowDecoder().decodeRows(segment, block);
+    WallTimes.decodeWallTimes(segment, block);
+    long[] wallStarts = Arrays.copyOf(block.getWallStartMicros(), block.getRowCount());
+
+    BlockBounds bounds = segment.readBounds().orElseThrow();
+
+    assertThat(bounds.minWallMicros()).isEqualTo(Arrays.stream(wallStarts).min().orElseThrow());
+    assertThat(bounds.maxWallMicros()).isEqualTo(Arrays.stream(wallStarts).max().orElseThrow());
+    assertThat(bounds.maxProcess())
+        .isEqualTo(Arrays.stream(block.getProcesses(), 0, block.getRowCount()).max().orElseThrow());
+    assertThat(Arrays.stream(block.getKeys(), 0, block.getKeyCount()))
+        .isNotEmpty()
+        .allMatch(key -> bounds.mayHaveKey(KeyIntervals.ofKeys(LongSet.of(key))));
+    assertThat(bounds.mayHaveKey(KeyIntervals.ofKeys(LongSet.of(-5_000, 1L << 50)))).isFalse();
+  }
+
+  @Test
+  void boundsOfSparseKeysStaySmallAndIncludeEachKey() {
+    LongList keys = LongArrayList.toList(new SplittableRandom(4).longs(5_000));
+    keys.addAll(LongList.of(Long.MIN_VALUE, Long.MAX_VALUE, -1));
+    ByteWriter writer = new ByteWriter();
+    new BlockBounds.Builder().buildBounds(keys).writeTo(writer);
+    byte[] bytes = writer.toByteArray();
+
+    BlockBounds bounds = BlockBounds.readFrom(new ByteReader(bytes, 0, bytes.length));
+
+    assertThat(bytes).hasSizeLessThan(2_000);
+    assertThat(keys.longStream())
+        .allMatch(key -> bounds.mayHaveKey(KeyIntervals.ofKeys(LongSet.of(key))));
   }
 
   @Test
