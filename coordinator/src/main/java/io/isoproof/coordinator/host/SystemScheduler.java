@@ -48,8 +48,12 @@ public final class SystemScheduler implements Scheduler {
   @Override
   public void runTasks(long durationMillis) {
     long endMillis = getClockMillis() + durationMillis;
+    // Otherwise slow periodic tasks would act on ever older reports (journal/placement.md).
+    for (int count = tasks.size(); count > 0 && !tasks.isEmpty(); count--) {
+      tasks.remove().run();
+    }
     try {
-      for (long remainingMillis = durationMillis;
+      for (long remainingMillis = endMillis - getClockMillis();
           remainingMillis > 0;
           remainingMillis = endMillis - getClockMillis()) {
         Runnable task = tasks.poll(remainingMillis, TimeUnit.MILLISECONDS);
