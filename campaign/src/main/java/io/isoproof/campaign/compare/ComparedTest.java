@@ -4,6 +4,8 @@ import io.isoproof.campaign.run.RunResult;
 import io.isoproof.proof.AnomalyType;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One test on one side of a comparison.
@@ -14,6 +16,15 @@ import java.util.Set;
 public record ComparedTest(String title, List<RunResult> results, Set<AnomalyType> earlierTypes) {
   boolean hasAnomaly(AnomalyType type) {
     return results.stream().anyMatch(result -> result.hasAnomaly(type));
+  }
+
+  String formatTypes() {
+    String names =
+        Stream.of(AnomalyType.values())
+            .filter(this::hasAnomaly)
+            .map(AnomalyType::toString)
+            .collect(Collectors.joining(", "));
+    return names.isEmpty() ? "none" : names;
   }
 
   boolean hasVerdict() {

@@ -70,6 +70,9 @@ record TestComparison(ComparedTest before, ComparedTest after) {
     listDifferences(TestSetup::variables, /* includesAbsent= */ true)
         .forEach(text -> lines.add(formatLine("set-up", text)));
     lines.add(formatLine("outcome", formatOutcomes(before) + " -> " + formatOutcomes(after)));
+    if (!listObstacles().isEmpty()) {
+      lines.add(formatLine("anomalies", before.formatTypes() + " -> " + after.formatTypes()));
+    }
     for (Change change : Change.values()) {
       Stream.of(AnomalyType.values())
           .filter(type -> classifyAnomaly(type).orElse(null) == change)

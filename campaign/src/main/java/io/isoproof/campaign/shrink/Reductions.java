@@ -139,7 +139,10 @@ record Reductions(ShrinkTarget target) {
                         fault.specification(),
                         fault.skippable()))
             .toList();
-    return Stream.of(variant.faults(), halvedFaults)
-        .map(faults -> variant.compactFaults(faults, MIN_MARGIN_MILLIS));
+    // Each changes one thing, so that a rejected reduction gets no second chance inside another.
+    long marginMillis = Math.clamp(variant.computeLeadMillis(), MIN_MARGIN_MILLIS, MARGIN_MILLIS);
+    return Stream.of(
+        variant.compactFaults(variant.faults(), MIN_MARGIN_MILLIS),
+        variant.compactFaults(halvedFaults, marginMillis));
   }
 }

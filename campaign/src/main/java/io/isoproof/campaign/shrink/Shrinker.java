@@ -1,8 +1,10 @@
 package io.isoproof.campaign.shrink;
 
 import io.isoproof.campaign.run.Runner;
+import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.TestFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -13,6 +15,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Searches for a small test that shows an anomaly. A database's timing is random, so a smaller
@@ -42,6 +46,7 @@ public final class Shrinker {
   private final Reductions reductions;
   private final TrialRunner trials;
   private final Set<TestVariant> triedVariants = new HashSet<>();
+  private final List<TestVariant> rejectedReductions = new ArrayList<>();
 
   /** Each is smaller than the one before. */
   private final List<Trial> acceptedTrials = new ArrayList<>();
@@ -66,6 +71,10 @@ public final class Shrinker {
   public Optional<Trial> shrinkTest() throws IOException, InterruptedException {
     trials.discardTrial(trials.createTrial(target.original())); // Reports a lost jar, for example.
     findStartingVariant();
+    if (triedVariants.isEmpty()) {
+      Files.delete(options.directory().resolve(TrialRunner.DIRECTORY_NAME));
+      throw new ConfigurationException("no run fits in the time limit. Raise --time-limit.");
+    }
     if (acceptedTrials.isEmpty()) {
       return Optional.empty();
     }
@@ -107,22 +116,26 @@ public final class Shrinker {
   private boolean tryReductions(int requiredHitCount) throws IOException, InterruptedException {
     TestVariant current = acceptedTrials.getLast().getVariant();
     for (TestVariant variant : reductions.listSmallerVariants(current)) {
-      if (!hasFailedBefore(current, variant) && tryVariant(variant, requiredHitCount)) {
-        return true;
+      boolean removesFault = variant.faults().size() < current.faults().size();
+      if (removesFault || !hasFailedBefore(current, variant)) {
+        if (tryVariant(variant, requiredHitCount)) {
+          return true;
+        }
+        if (!removesFault && triedVariants.contains(variant)) {
+          rejectedReductions.add(variant);
+        }
       }
     }
     return false;
   }
 
-  /** Fewer nodes or shapes that did not suffice for a larger test are not tried again. */
+  /** A reduction that a larger test did not survive is not tried again, or chance would pass it. */
   private boolean hasFailedBefore(TestVariant current, TestVariant variant) {
-    return triedVariants.stream()
+    return Stream.<Function<TestVariant, Object>>of(
+            TestVariant::nodeCount, TestVariant::shapes, TestVariant::computeLeadMillis)
+        .filter(part -> !part.apply(variant).equals(part.apply(current)))
         .anyMatch(
-            tried ->
-                (variant.nodeCount() != current.nodeCount()
-                        && tried.nodeCount() == variant.nodeCount())
-                    || (!variant.shapes().equals(current.shapes())
-                        && tried.shapes().equals(variant.shapes())));
+            part -> rejectedReductions.stream().map(part).anyMatch(part.apply(variant)::equals));
   }
 
   /** Accepts {@code variant} if enough of its runs show the anomaly. */

@@ -41,6 +41,11 @@ public record TestVariant(
         movedFaults, Math.min(durationMillis, wholeSeconds * 1000), nodeCount, shapes);
   }
 
+  /** Returns the time before the first fault, or 0 without one. */
+  long computeLeadMillis() {
+    return faults.isEmpty() ? 0 : faults.getFirst().startMillis();
+  }
+
   TestVariant removeFaults(long newDurationMillis) {
     return new TestVariant(
         List.of(), Math.min(durationMillis, newDurationMillis), nodeCount, shapes);

@@ -22,6 +22,8 @@ final class TrialRunner {
   /** The runs that decide on a variant, and again those that confirm the last one. */
   static final int BATCH_SIZE = 3;
 
+  static final String DIRECTORY_NAME = "trials";
+
   private final ShrinkTarget target;
   private final VariantWriter writer;
   private final Runner runner;
@@ -56,7 +58,7 @@ final class TrialRunner {
    */
   Trial createTrial(TestVariant variant) throws IOException {
     Path file =
-        options.directory().resolve("trials").resolve("%02d.yaml".formatted(trialCount + 1));
+        options.directory().resolve(DIRECTORY_NAME).resolve("%02d.yaml".formatted(trialCount + 1));
     writeTestFile(file, writer.formatTestFile(variant));
     try {
       TestFile test = new TestFileParser().parseTestFile(file);

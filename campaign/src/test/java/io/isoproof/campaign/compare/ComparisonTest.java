@@ -101,7 +101,9 @@ class ComparisonTest {
 
     assertThat(comparison.decideKind()).isEqualTo(Comparison.Kind.NOT_COMPARABLE);
     assertThat(comparison.formatText())
-        .contains("not comparable  consistency-models: snapshot-isolation -> serializable")
+        .contains(
+            "not comparable  consistency-models: snapshot-isolation -> serializable",
+            "none -> G2-item")
         .doesNotContain("new");
   }
 

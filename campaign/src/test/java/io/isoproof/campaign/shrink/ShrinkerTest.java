@@ -3,6 +3,7 @@ package io.isoproof.campaign.shrink;
 import static io.isoproof.proof.AnomalyType.G2_ITEM;
 import static io.isoproof.proof.AnomalyType.LOST_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.campaign.run.FakeRunner;
 import io.isoproof.run.config.FakePlugin;
@@ -111,6 +112,24 @@ class ShrinkerTest {
   }
 
   @Test
+  void rejectedReductionIsNotPartOfLaterVariant() throws Exception {
+    Trial result =
+        shrinkTest(
+                test ->
+                    hasFault(test, "partition", 1)
+                        && test.generateSchedule().getFirst().startMillis() >= 5000)
+            .orElseThrow();
+
+    assertThat(result.getVariant().durationMillis()).isEqualTo(13_000);
+    assertThat(runner.getRequests())
+        .filteredOn(
+            request ->
+                request.test().configuration().faults().fixedFaults().stream()
+                    .anyMatch(fault -> fault.startMillis() < 5000))
+        .hasSize(1);
+  }
+
+  @Test
   void rareAnomalyIsReportedWithItsShare() throws Exception {
     AtomicInteger runCount = new AtomicInteger();
 
@@ -145,6 +164,13 @@ class ShrinkerTest {
         .isLessThanOrEqualTo(240_000);
     assertThat(result.formatShare()).isEqualTo("in 6 of 6 runs");
     assertThat(shrinker.hasSkippedVariant()).isTrue();
+  }
+
+  @Test
+  void timeLimitWithoutRoomForRunIsRefused() {
+    assertThatThrownBy(() -> shrinkTest(_ -> true, Duration.ofSeconds(20)))
+        .hasMessageContaining("Raise --time-limit");
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test
