@@ -43,6 +43,10 @@ final class CheckPipeline implements AutoCloseable {
   private static final int MAX_PARTITION_COUNT = 256;
   private static final int SWEEP_PROBE_BLOCK_COUNT = 4;
 
+  /** Nearly all late edges arrive within this many of the longest idle periods of a key. */
+  private static final int LATE_EDGE_IDLE_PERIODS = 3;
+
+  private final long lateEdgeRanks;
   private final HistorySource history;
   private final AnomalyPolicy policy;
   private final WorkerPool pool;
@@ -61,6 +65,7 @@ final class CheckPipeline implements AutoCloseable {
 
   CheckPipeline(HistorySource history, CheckOptions options, Tuning tuning, boolean isLive) {
     this.history = history;
+    lateEdgeRanks = LATE_EDGE_IDLE_PERIODS * tuning.maxIdleRanks();
 
     policy = AnomalyPolicy.fromOptions(options);
     int partitionCount =
@@ -287,7 +292,7 @@ final class CheckPipeline implements AutoCloseable {
    */
   List<Proof> findProofsInBuiltPages() {
     inference.publishBuiltPages();
-    search.updatePages();
+    search.updateNewAndOldPages(graph.getTransactionCount() - lateEdgeRanks);
     return proofSearch.findNewProofs();
   }
 

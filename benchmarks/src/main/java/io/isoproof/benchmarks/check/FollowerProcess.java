@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A live checker, with which the benchmark talks as a coordinator does. One thread owns it. */
 final class FollowerProcess implements AutoCloseable {
   private final Process process;
+  private long maxAnomalyCount;
 
   FollowerProcess(
       List<String> launcher,
@@ -38,6 +39,10 @@ final class FollowerProcess implements AutoCloseable {
     sendLine(request);
     for (String line = readLine(); line != null; line = readLine()) {
       CheckerMessage message = Json.MAPPER.readValue(line, CheckerMessage.class);
+      if (message instanceof CheckerMessage.Progress progress) {
+        maxAnomalyCount =
+            Math.max(maxAnomalyCount, progress.anomalyCounts().values().stream().reduce(0L, Long::sum));
+      }
       if (replyType.isInstance(message)) {
         return replyType.cast(message);
       }
@@ -51,6 +56,11 @@ final class FollowerProcess implements AutoCloseable {
         .filter(line -> line.startsWith("read_bytes:") || line.startsWith("write_bytes:"))
         .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
         .sum();
+  }
+
+  /** Returns the most anomalies that a progress line would have shown. */
+  long getMaxAnomalyCount() {
+    return maxAnomalyCount;
   }
 
   Duration getCpuTime() {

@@ -272,7 +272,7 @@ public final class LiveBenchmark implements Callable<Integer> {
           .getOut()
           .printf(
               Locale.ROOT,
-              "live: %s; workload %s; digests %s; sweep %s; incomplete keys %s; verdict %s; in all %.0f s CPU, or %.3f cores at %,d transactions a second, and %.1f GB of disk traffic%n",
+              "live: %s; workload %s; digests %s; sweep %s; incomplete keys %s; verdict %s; in all %.0f s CPU, or %.3f cores at %,d transactions a second, and %.1f GB of disk traffic; at most %d anomalies in its progress%n",
               result.kind(),
               workloadTime,
               digestTime,
@@ -282,7 +282,7 @@ public final class LiveBenchmark implements Callable<Integer> {
               cpuSeconds,
               cpuSeconds * NIGHTLY_TRANSACTIONS_PER_SECOND / (double) transactionCount,
               NIGHTLY_TRANSACTIONS_PER_SECOND,
-              follower.readDiskBytes() / 1e9);
+              follower.readDiskBytes() / 1e9, follower.getMaxAnomalyCount());
     }
   }
 

@@ -2,7 +2,6 @@ package io.isoproof.checker.graph;
 
 import io.isoproof.checker.storage.ReadAhead;
 import io.isoproof.history.storage.MappedPageLimiter;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -23,7 +22,7 @@ public final class DependencyGraph {
   private final MappedPageLimiter pageLimiter;
   private final ReadAhead readAhead;
   private final List<GraphPage> pages = new ArrayList<>();
-  private final Queue<LongArrayList> spareLists = new ConcurrentLinkedQueue<>();
+  private final Queue<long[]> spareChunks = new ConcurrentLinkedQueue<>();
   private final LongAdder pendingEdgeCount = new LongAdder();
 
   /** By base vertex, a superset of the pages with queued or deferred changes. */
@@ -169,7 +168,7 @@ public final class DependencyGraph {
     while ((long) pages.size() << pageShift < vertexCount) {
       pages.add(
           new GraphPage(
-              (long) pages.size() << pageShift, spareLists, pendingEdgeCount, changedPages));
+              (long) pages.size() << pageShift, spareChunks, pendingEdgeCount, changedPages));
     }
     indeterminateRanks.ensureCapacity(vertexCount);
     sweepKinds.ensureCapacity(vertexCount);
@@ -210,8 +209,8 @@ public final class DependencyGraph {
   }
 
   /** Drops the buffers that wait for the edges of further full pages. */
-  public void releaseSpareLists() {
-    spareLists.clear();
+  public void releaseSpareChunks() {
+    spareChunks.clear();
   }
 
   public long sumOverPages(ToLongFunction<Adjacency> counter) {

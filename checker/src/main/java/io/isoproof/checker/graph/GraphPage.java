@@ -1,5 +1,7 @@
 package io.isoproof.checker.graph;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,19 +25,27 @@ import org.jspecify.annotations.Nullable;
  * are in distant parts, which a rebuild does not copy and a search from this page on does not read.
  */
 public final class GraphPage {
+  /** Queued edges live long enough to reach the old generation, so their arrays are reused. */
+  private static final int CHUNK_LENGTH = 512;
+
   private final long baseVertex;
-  private final Queue<LongArrayList> spareLists;
+  private final Queue<long[]> spareChunks;
   private final LongAdder totalPendingCount;
   private final Map<Long, GraphPage> changedPages;
   private final AtomicInteger pendingCount = new AtomicInteger();
 
   /**
-   * Set while a thread adds to {@link #additions}. Others use {@link #overflow}, and do not wait.
+   * Set while a thread adds to {@link #lastChunk}. Others use {@link #overflow}, and do not wait.
    */
   private final AtomicBoolean adding = new AtomicBoolean();
 
   private final Queue<long[]> overflow = new ConcurrentLinkedQueue<>();
-  private @Nullable LongArrayList additions;
+
+  /** The queued additions, with the first {@link #lastChunkSize} of {@link #lastChunk}. */
+  private List<long[]> fullChunks = List.of();
+
+  private long[] lastChunk = LongArrays.EMPTY_ARRAY;
+  private int lastChunkSize;
   private @Nullable LongArrayList removals;
   private Adjacency adjacency = Adjacency.EMPTY;
   private volatile List<Adjacency> parts = List.of(adjacency);
@@ -50,13 +60,13 @@ public final class GraphPage {
 
   GraphPage(
       long baseVertex,
-      Queue<LongArrayList> spareLists,
+      Queue<long[]> spareChunks,
       LongAdder totalPendingCount,
       Map<Long, GraphPage> changedPages) {
     this.changedPages = changedPages;
     this.totalPendingCount = totalPendingCount;
     this.baseVertex = baseVertex;
-    this.spareLists = spareLists;
+    this.spareChunks = spareChunks;
   }
 
   public long getBaseVertex() {
@@ -105,12 +115,26 @@ public final class GraphPage {
   }
 
   private synchronized void appendAdditions(long[] edges, int count) {
-    if (additions == null) {
-      // Spare lists have room for a whole page, which the few late edges would waste.
-      LongArrayList spare = drainedCount > 0 ? null : spareLists.poll();
-      additions = spare == null ? new LongArrayList() : spare;
+    for (int offset = 0, length; offset < count; offset += length) {
+      if (lastChunkSize == lastChunk.length) {
+        extendChunks(count - offset);
+      }
+      length = Math.min(count - offset, lastChunk.length - lastChunkSize);
+      System.arraycopy(edges, offset, lastChunk, lastChunkSize, length);
+      lastChunkSize += length;
     }
-    additions.addElements(additions.size(), edges, 0, count);
+  }
+
+  /** The first chunk starts small, because many pages get only a few late edges. */
+  private void extendChunks(int edgeCount) {
+    if (lastChunk.length < CHUNK_LENGTH) {
+      lastChunk = Arrays.copyOf(lastChunk, Math.min(CHUNK_LENGTH, 2 * lastChunk.length + edgeCount));
+      return;
+    }
+    fullChunks = fullChunks.isEmpty() ? new ArrayList<>() : fullChunks;
+    fullChunks.add(lastChunk);
+    lastChunk = Objects.requireNonNullElseGet(spareChunks.poll(), () -> new long[CHUNK_LENGTH]);
+    lastChunkSize = 0;
   }
 
   synchronized void queueRemoval(long edge) {
@@ -124,18 +148,23 @@ public final class GraphPage {
   /** The {@link PendingEdge}s to add and to remove. */
   record Changes(LongArrayList additions, LongArrayList removals) {}
 
-  /** Returns the queued changes, which the caller must apply. */
-  synchronized Changes drainChanges() {
+  /** Returns the queued changes, which the caller must apply. It overwrites {@code additions}. */
+  synchronized Changes drainChanges(LongArrayList additions) {
+    additions.clear();
+    additions.ensureCapacity(getPendingCount());
+    fullChunks.forEach(chunk -> additions.addElements(additions.size(), chunk));
+    additions.addElements(additions.size(), lastChunk, 0, lastChunkSize);
+    spareChunks.addAll(fullChunks);
+    fullChunks = List.of();
+    lastChunk = LongArrays.EMPTY_ARRAY;
+    lastChunkSize = 0;
     Changes changes =
-        new Changes(
-            Objects.requireNonNullElseGet(additions, LongArrayList::new),
-            Objects.requireNonNullElseGet(removals, LongArrayList::new));
+        new Changes(additions, Objects.requireNonNullElseGet(removals, LongArrayList::new));
     for (long[] edges = overflow.poll(); edges != null; edges = overflow.poll()) {
       changes.additions().addElements(changes.additions().size(), edges);
     }
     int count = changes.additions().size() + changes.removals().size();
     addPendingCount(-count);
-    additions = null;
     removals = null;
     drainedCount += count;
     return changes;
@@ -145,15 +174,6 @@ public final class GraphPage {
   long countStoredEdges() {
     return adjacency.edges().size()
         + (deferredChanges == null ? 0 : deferredChanges.countChanges());
-  }
-
-  /** Passes a drained list on to a later page, if it was sized for a whole page and no larger. */
-  void recycleList(LongArrayList list) {
-    if (list.elements().length <= PageBuilder.MAX_RETAINED_EDGES
-        && list.size() >= list.elements().length / 2) {
-      list.clear();
-      spareLists.add(list);
-    }
   }
 
   synchronized void addDistantPart(Adjacency part) {

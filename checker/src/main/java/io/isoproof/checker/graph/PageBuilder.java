@@ -16,7 +16,7 @@ import java.util.List;
  */
 public final class PageBuilder {
   /** Buffers for more edges are not kept. */
-  static final int MAX_RETAINED_EDGES = 1 << 20;
+  private static final int MAX_RETAINED_EDGES = 1 << 20;
 
   private static final int MAX_DEFERRAL_COUNT = 8;
 
@@ -24,7 +24,7 @@ public final class PageBuilder {
   private final PackedColumnWriter columnWriter;
   private final int minDistantEdgeCount;
   private LongArrayList edges = new LongArrayList();
-  private final LongArrayList mergedEdges = new LongArrayList();
+  private final LongArrayList drainedEdges = new LongArrayList();
   private int[] offsets = IntArrays.EMPTY_ARRAY;
   private final RootFinder rootFinder;
   private long[] values = LongArrays.EMPTY_ARRAY;
@@ -66,28 +66,26 @@ public final class PageBuilder {
     page.buildLock.lock();
     try {
       if (page.countStoredEdges() == 0) {
-        page.recycleList(storeChanges(page).additions());
+        storeChanges(page);
       }
     } finally {
       page.buildLock.unlock();
     }
   }
 
-  private GraphPage.Changes storeChanges(GraphPage page) {
-    GraphPage.Changes changes = page.drainChanges();
+  private void storeChanges(GraphPage page) {
+    GraphPage.Changes changes = drainChanges(page);
     page.deferredChanges =
         DeferredChanges.storeChanges(changes, page.deferredChanges, columnWriter);
-    return changes;
+  }
+
+  private GraphPage.Changes drainChanges(GraphPage page) {
+    boolean fitsBuffer = page.countStoredEdges() + page.getPendingCount() <= MAX_RETAINED_EDGES;
+    return page.drainChanges(fitsBuffer ? drainedEdges : new LongArrayList());
   }
 
   private void applyChanges(GraphPage page) {
-    GraphPage.Changes changes = page.drainChanges();
-    long storedCount = page.countStoredEdges();
-    if (storedCount > 0 && storedCount + changes.additions().size() <= MAX_RETAINED_EDGES) {
-      mergedEdges.clear();
-      mergedEdges.addAll(changes.additions());
-      changes = new GraphPage.Changes(mergedEdges, changes.removals());
-    }
+    GraphPage.Changes changes = drainChanges(page);
     if (page.deferredChanges != null) {
       page.deferredChanges.moveTo(changes, columnWriter, graph.getReadAhead());
       page.deferredChanges = null;
@@ -101,9 +99,6 @@ public final class PageBuilder {
     }
     List<Adjacency> oldParts = page.getParts();
     page.replaceParts(oldParts.size(), writeParts(page.getBaseVertex(), oldParts, removalCounts));
-    if (storedCount == 0) {
-      page.recycleList(changes.additions());
-    }
     if (values.length > MAX_RETAINED_EDGES) {
       values = LongArrays.EMPTY_ARRAY;
       offsets = IntArrays.EMPTY_ARRAY;

@@ -527,7 +527,7 @@ public final class Inference {
   /** Shrinks what has outgrown its budget in the last phase. */
   private void limitHeap() {
     if (hasSweepBegun()) {
-      graph.releaseSpareLists();
+      graph.releaseSpareChunks();
     }
     if (context.retractions().estimateEdgeCount() > settings.getMaxRetractedEdgeCount()) {
       retractEdges();

@@ -43,8 +43,8 @@ public final class CycleSearch {
   /** A long cycle is costly to minimize, because its transactions are in many blocks. */
   private static final int MAX_LONG_EXAMPLES = 1;
 
-  /** How many pages with narrower cycles are searched for a type, which cannot change a verdict. */
-  private static final int MAX_OTHER_PAGES = 32;
+  /** How many pages with narrower cycles are searched for an example that changes no verdict. */
+  private static final int OTHER_PAGES_PER_EXAMPLE = 4;
 
   private final DependencyGraph graph;
   private final TimelineUnion timelines;
@@ -189,7 +189,15 @@ public final class CycleSearch {
 
   /** Searches the pages that are new or that a change affects. */
   public void updatePages() {
-    updatePages(_ -> false);
+    updatePages(_ -> false, Long.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #updatePages()}, but keeps the outdated results from {@code recentRank} on, unless
+   * their page had no edges. Late edges would outdate them again.
+   */
+  public void updateNewAndOldPages(long recentRank) {
+    updatePages(_ -> false, recentRank);
   }
 
   /** Returns whether more certain commits could reveal a G0 cycle among the present edges. */
@@ -200,7 +208,7 @@ public final class CycleSearch {
   /** Like {@link #updatePages()}, after more transactions have proved to be committed. */
   public void updateWriteCycles() {
     updatePages();
-    updatePages(this::mayHaveWriteCycles);
+    updatePages(this::mayHaveWriteCycles, Long.MAX_VALUE);
   }
 
   private boolean mayHaveWriteCycles(int page) {
@@ -208,7 +216,7 @@ public final class CycleSearch {
         && searchedTypes.stream().anyMatch(type -> type.isWriteCycle() && !isSettled(page, type));
   }
 
-  private void updatePages(IntPredicate isOutdated) {
+  private void updatePages(IntPredicate isOutdated, long recentRank) {
     if (graph.hasMissingRows() && !searchesPredicateEdges) {
       searchesPredicateEdges = true;
       searchedTypes = listSearchedTypes(requestedTypes);
@@ -226,7 +234,7 @@ public final class CycleSearch {
         undecidedPages.clear(page);
       } else if (!results.containsKey(page)
           || isOutdated.test(page)
-          || results.get(page).isStale(versions, timeline)) {
+          || ((graph.getPage(page).getBaseVertex() < recentRank || results.get(page).wasPageEmpty()) && results.get(page).isStale(versions, timeline))) {
         pageIndexes.add(page);
       }
     }
@@ -236,7 +244,7 @@ public final class CycleSearch {
             this::requestPage,
             (worker, page) ->
                 new PageResult(
-                    searches.get(worker), versions, timeline, searchedTypes, page, visitsPerPage));
+                    searches.get(worker), versions, timeline, searchedTypes, page, graph.getPage(page).getVersion() == 0, visitsPerPage));
     for (int index = 0; index < updated.size(); index++) {
       candidatePages.set(pageIndexes.get(index), !updated.get(index).isAcyclicForAllTypes());
       undecidedPages.set(pageIndexes.get(index), updated.get(index).hasUndecidedType());
@@ -354,7 +362,7 @@ public final class CycleSearch {
     }
     if (cycles.isEmpty()) {
       List<Integer> otherPages = listPages(result -> result.hasNarrowerCycle(searchedType));
-      cycles = findShortCycles(type, selectStably(otherPages, MAX_OTHER_PAGES), count);
+      cycles = findShortCycles(type, selectStably(otherPages, OTHER_PAGES_PER_EXAMPLE * count), count);
     }
     return cycles;
   }

@@ -1,5 +1,6 @@
 package io.isoproof.checker.search;
 
+import io.isoproof.checker.graph.Timeline;
 import static io.isoproof.checker.search.CycleAutomaton.UNRESTRICTED;
 import static io.isoproof.checker.search.CycleAutomaton.getState;
 import static io.isoproof.checker.search.CycleAutomaton.getVertex;
@@ -67,6 +68,7 @@ final class DepthFirstSearch {
   private final RankSet indeterminateRanks;
   private final IndeterminateReach reach;
   private final LongPredicate vertexFilter;
+  private final Timeline mainTimeline;
   private final NodeMarks marks;
   private final EdgeScanner edgeScanner;
   private final RealtimePredecessors realtimePredecessors;
@@ -98,6 +100,7 @@ final class DepthFirstSearch {
     this.reach = reach;
     this.graph = graph;
     indeterminateRanks = graph.getIndeterminateRanks();
+    mainTimeline = timelines.getMainTimeline();
     marks = new NodeMarks(graph);
     edgeScanner = new EdgeScanner(indeterminateRanks);
     realtimePredecessors = new RealtimePredecessors(graph, timelines, marks, vertexFilter);
@@ -180,12 +183,13 @@ final class DepthFirstSearch {
     return status;
   }
 
-  /** Prefetches the edges of a page and of the next one, which a search from its end enters. */
+  /** Prefetches the edges and times of a page and of the next one, which a search from its end enters. */
   void prefetchPage(int pageIndex) {
     for (int page = pageIndex; page < Math.min(pageIndex + 2, graph.getPageCount()); page++) {
       Adjacency adjacency = graph.getPage(page).getAdjacency();
       prefetcher.prefetchColumn(adjacency.offsets());
       prefetcher.prefetchColumn(adjacency.edges());
+      mainTimeline.getPage(page).listColumns().forEach(prefetcher::prefetchColumn);
     }
   }
 

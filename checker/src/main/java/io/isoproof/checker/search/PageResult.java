@@ -19,6 +19,7 @@ final class PageResult {
   private final Set<AnomalyType> cyclicTypes = EnumSet.noneOf(AnomalyType.class);
   private final Set<AnomalyType> undecidedTypes = EnumSet.noneOf(AnomalyType.class);
   private final SearchFootprint footprint;
+  private final boolean wasPageEmpty;
 
   private boolean hasSearchedWriteCycles;
 
@@ -29,7 +30,9 @@ final class PageResult {
       Timeline timeline,
       List<AnomalyType> types,
       int pageIndex,
+      boolean wasPageEmpty,
       long visitBudget) {
+    this.wasPageEmpty = wasPageEmpty;
     search.prefetchPage(pageIndex);
     footprint = new SearchFootprint(timeline, pageIndex, pageIndex);
     if (types.contains(AnomalyType.G2_ITEM) && types.getLast() != AnomalyType.G2_ITEM) {
@@ -65,6 +68,11 @@ final class PageResult {
           .forEach(cyclicTypes::add);
     }
     footprint.addSearch(search, versions);
+  }
+
+  /** Returns whether the page had never been built when it was searched. */
+  boolean wasPageEmpty() {
+    return wasPageEmpty;
   }
 
   boolean isAcyclicForAllTypes() {

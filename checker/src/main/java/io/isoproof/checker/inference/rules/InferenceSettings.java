@@ -37,8 +37,11 @@ public record InferenceSettings(
     int minDistantEdgeCount,
     int maxBatchSize) {
 
+  /** A long, and the unused part of its page's last array. */
+  private static final int BYTES_PER_QUEUED_EDGE = 10;
+
   /** A long, in a list that may be half empty. */
-  private static final int BYTES_PER_QUEUED_EDGE = 16;
+  private static final int BYTES_PER_LISTED_EDGE = 16;
 
   /** Returns the budget of one batch of blocks. Two batches exist at a time. */
   public long getBatchBudgetBytes() {
@@ -57,11 +60,11 @@ public record InferenceSettings(
 
   /** Returns the limit that also holds within a phase. The others are enforced between phases. */
   public long getMaxQueuedEdgeCount() {
-    return heapBudgetBytes / BYTES_PER_QUEUED_EDGE;
+    return heapBudgetBytes / BYTES_PER_LISTED_EDGE;
   }
 
   public long getMaxRetractedEdgeCount() {
-    return heapBudgetBytes / 5 / BYTES_PER_QUEUED_EDGE;
+    return heapBudgetBytes / 5 / BYTES_PER_LISTED_EDGE;
   }
 
   public long getMaxLateEdgeCount() {
