@@ -14,7 +14,7 @@ final class SearchSchedule {
   private static final int SWEEP_PAUSE_FACTOR = 2;
 
   /** No further edge for this long means that the sweep has gone on to the digests. */
-  private static final long MAX_EDGE_PAUSE_NANOS = 2_000_000_000;
+  private static final long MAX_SWEEP_PAUSE_NANOS = 2_000_000_000;
 
   enum Scope {
     NONE,
@@ -66,11 +66,12 @@ final class SearchSchedule {
     if (!hasUnsearchedBlocks) {
       return Scope.NONE;
     }
-    long pauseNanos = lastWorkNanos * (hasWorkloadEnded ? SWEEP_PAUSE_FACTOR : PAUSE_FACTOR);
-    if (hasWorkloadEnded && nowNanos - lastEdgeNanos < Math.min(pauseNanos, MAX_EDGE_PAUSE_NANOS)) {
-      return Scope.NONE;
+    if (hasWorkloadEnded) {
+      long pauseNanos = Math.min(lastWorkNanos * SWEEP_PAUSE_FACTOR, MAX_SWEEP_PAUSE_NANOS);
+      long elapsedNanos = Math.min(nowNanos - lastEdgeNanos, nowNanos - lastSearchEndNanos);
+      return elapsedNanos >= pauseNanos ? Scope.ALL_PAGES : Scope.NONE;
     }
-    if (!isCatchingUp && nowNanos - lastSearchEndNanos >= pauseNanos) {
+    if (!isCatchingUp && nowNanos - lastSearchEndNanos >= lastWorkNanos * PAUSE_FACTOR) {
       return Scope.ALL_PAGES;
     }
     return transactionCount - searchedCount > buildLagRanks ? Scope.BUILT_PAGES : Scope.NONE;
