@@ -69,6 +69,9 @@ final class RunFollower {
   /** The pause between warm-ups grows by this much each time, so a night has about 20. */
   private static final Duration WARM_UP_PAUSE_STEP = Duration.ofSeconds(30);
 
+  /** In multiples of the last warm-up, which takes seconds with a million live keys. */
+  private static final int MIN_WARM_UP_PAUSE_FACTOR = 100;
+
   private final Path directory;
   private final TestConfiguration configuration;
   private final CheckOptions options;
@@ -293,6 +296,7 @@ final class RunFollower {
 
   /** Digests, proofs and reports take several times as long in code that has never run. */
   private void warmUpReporting() {
+    long startNanos = System.nanoTime();
     isLastWarmUpDue = false;
     if (!check.hasWorkloadEnded()) {
       check.warmUpDigests();
@@ -304,7 +308,7 @@ final class RunFollower {
             check.computeInterimResult(),
             new RunLog(controlStreams.decodeRecords(history))),
         history);
-    nextWarmUpNanos = System.nanoTime() + WARM_UP_PAUSE_STEP.multipliedBy(++warmUpCount).toNanos();
+    nextWarmUpNanos = System.nanoTime() + Math.max(WARM_UP_PAUSE_STEP.multipliedBy(++warmUpCount).toNanos(), MIN_WARM_UP_PAUSE_FACTOR * (System.nanoTime() - startNanos));
   }
 
   /** Returns false if the history does not yet have the batches that {@code query} names. */

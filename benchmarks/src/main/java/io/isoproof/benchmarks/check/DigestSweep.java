@@ -40,6 +40,7 @@ final class DigestSweep {
   private final Queue<ListDigest> unrecordedDigests = new ArrayDeque<>();
   private final Map<Integer, Long> nextInvocationByStream = new HashMap<>();
   private final Set<Integer> streamsWithDigest = new HashSet<>();
+  private final Set<Integer> laggingClusters = new HashSet<>();
   private final BatchEncoder encoder = new BatchEncoder();
   private final Request request = new Request();
   private int remainingTransactionCount;
@@ -93,7 +94,7 @@ final class DigestSweep {
           public void visitCompletion(Completion completion, Request reads) {
             nextInvocationByStream.putIfAbsent(batch.stream(), completion.invocation());
             if (completion.node() != null) {
-              addTransaction(completion, reads, completion.node());
+              addTransaction(completion, shortenFirstList(reads), completion.node());
               return;
             }
             addLists(completion, reads);
@@ -131,6 +132,21 @@ final class DigestSweep {
       }
       addTransaction(original, request, "n" + (node + 1));
     }
+  }
+
+  /** Makes one node of each cluster lag on one key, so that the checker has a key to list. */
+  private Request shortenFirstList(Request reads) {
+    List<MicroOperation> operations = reads.toMicroOperations();
+    for (int index = 0; index < operations.size(); index++) {
+      long[] values = copyValues(operations.get(index));
+      if (values.length > 0) {
+        if (laggingClusters.add(KeyRanges.findCluster(operations.get(index).key()))) {
+          reads.setResult(index, values, 0, values.length - 1);
+        }
+        break;
+      }
+    }
+    return reads;
   }
 
   private void addDigests(Completion original, int count) {

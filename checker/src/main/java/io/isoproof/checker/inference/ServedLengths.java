@@ -1,5 +1,10 @@
 package io.isoproof.checker.inference;
 
+import io.isoproof.checker.inference.rules.InferenceContext;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.ArrayList;
 import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
@@ -23,32 +28,46 @@ import java.util.stream.IntStream;
 
 /**
  * Finds what each node last returned to the sweep for some keys. The history has those reads even
- * after the node or the coordinator is lost. One thread owns an instance.
+ * after the node or the coordinator is lost. One pass over the sweep serves all clusters. One thread owns an instance.
  */
 final class ServedLengths {
   private final HistorySource history;
   private final LongFunction<KeyState> stateLoader;
-  private final List<KeyPage.Entry> entries;
+  private final Map<Integer, ClusterLengths> lengthsByCluster = new HashMap<>();
 
   /** Elements that the lengths exclude. No digest has one. */
   private final Map<Long, LongSet> ignoredValuesByKey;
 
+  /** The index of each key among the entries of its cluster. */
   private final Long2IntMap indexesByKey = new Long2IntOpenHashMap();
-  private final Map<Long, DigestCoverage.Entry> digestsByRank = new HashMap<>();
+  private final NavigableMap<Long, DigestCoverage.Entry> digestsByRank = new TreeMap<>();
   private final Map<Long, List<Long>> keysByRange;
-  private final Map<String, int[]> lengthsByNode = new HashMap<>();
 
+  private record ClusterLengths(List<KeyPage.Entry> entries, Map<String, int[]> lengthsByNode) {
+    boolean isIncomplete(int[] lengths, int index) {
+      return entries.get(index).isIncomplete(lengths[index]);
+    }
+
+    IntStream streamIncompleteIndexes(int[] lengths) {
+      return IntStream.range(0, lengths.length).filter(index -> isIncomplete(lengths, index));
+    }
+  }
+
+  /** Reads the sweep for {@code entries}. */
   ServedLengths(
-      HistorySource history,
+      InferenceContext context,
       LongFunction<KeyState> stateLoader,
       DigestCoverage digests,
       List<KeyPage.Entry> entries,
       Map<Long, LongSet> ignoredValuesByKey) {
     this.ignoredValuesByKey = ignoredValuesByKey;
-    this.history = history;
+    history = context.history();
     this.stateLoader = stateLoader;
-    this.entries = entries;
-    entries.forEach(entry -> indexesByKey.put(entry.key(), indexesByKey.size()));
+    for (KeyPage.Entry entry : entries) {
+      List<KeyPage.Entry> clusterEntries = getLengths(KeyRanges.findCluster(entry.key())).entries();
+      indexesByKey.put(entry.key(), clusterEntries.size());
+      clusterEntries.add(entry);
+    }
     keysByRange =
         entries.stream()
             .map(KeyPage.Entry::key)
@@ -56,28 +75,58 @@ final class ServedLengths {
     for (long firstKey : keysByRange.keySet()) {
       digests.listEntries(firstKey).forEach(entry -> digestsByRank.put(entry.read().rank(), entry));
     }
-  }
-
-  /** Returns {@link KeyPage#lengthsByNode}. */
-  Map<String, List<Integer>> findLengths(long firstSweepRank) {
     TransactionBlock block = new TransactionBlock();
-    for (int blockIndex = history.findBlockIndex(firstSweepRank);
+    for (int blockIndex = history.findBlockIndex(context.firstSweepRank().get());
         !entries.isEmpty() && blockIndex < history.getBlockCount();
         blockIndex++) {
-      addBlock(blockIndex, block);
+      if (mayHaveSelectedRow(blockIndex, block)) {
+        addBlock(blockIndex, block);
+      }
     }
+  }
+
+  /** Returns a cluster's entries, in their given order. */
+  List<KeyPage.Entry> getEntries(int clusterIndex) {
+    return getLengths(clusterIndex).entries();
+  }
+
+  /** Returns a cluster's {@link KeyPage#lengthsByNode}. */
+  Map<String, List<Integer>> selectIncompleteNodes(int clusterIndex) {
+    ClusterLengths cluster = getLengths(clusterIndex);
     Map<String, List<Integer>> incompleteLengths = new TreeMap<>();
-    lengthsByNode.forEach(
+    cluster.lengthsByNode().forEach(
         (node, lengths) -> {
-          if (IntStream.range(0, lengths.length).anyMatch(index -> isIncomplete(lengths, index))) {
+          if (cluster.streamIncompleteIndexes(lengths).findAny().isPresent()) {
             incompleteLengths.put(node, IntArrayList.wrap(lengths));
           }
         });
     return incompleteLengths;
   }
 
-  private boolean isIncomplete(int[] lengths, int index) {
-    return entries.get(index).isIncomplete(lengths[index]);
+  /** Returns the keys for which some node last served fewer elements than its entry expects. */
+  Set<Long> selectIncompleteKeys() {
+    Set<Long> keys = new HashSet<>();
+    for (ClusterLengths cluster : lengthsByCluster.values()) {
+      for (int[] lengths : cluster.lengthsByNode().values()) {
+        cluster.streamIncompleteIndexes(lengths).forEach(index -> keys.add(cluster.entries().get(index).key()));
+      }
+    }
+    return keys;
+  }
+
+  private ClusterLengths getLengths(int clusterIndex) {
+    return lengthsByCluster.computeIfAbsent(
+        clusterIndex, _ -> new ClusterLengths(new ArrayList<>(), new HashMap<>()));
+  }
+
+  private boolean mayHaveSelectedRow(int blockIndex, TransactionBlock block) {
+    if (!digestsByRank
+        .subMap(history.getBlockBase(blockIndex), history.getBlockBase(blockIndex + 1))
+        .isEmpty()) {
+      return true;
+    }
+    history.readKeys(blockIndex, block);
+    return Arrays.stream(block.getKeys(), 0, block.getKeyCount()).anyMatch(indexesByKey::containsKey);
   }
 
   private void addBlock(int blockIndex, TransactionBlock block) {
@@ -142,11 +191,12 @@ final class ServedLengths {
   }
 
   private void setLength(String node, long key, int length) {
+    ClusterLengths cluster = getLengths(KeyRanges.findCluster(key));
     int[] lengths =
-        lengthsByNode.computeIfAbsent(
+        cluster.lengthsByNode().computeIfAbsent(
             node,
             _ -> {
-              int[] unread = new int[entries.size()];
+              int[] unread = new int[cluster.entries().size()];
               Arrays.fill(unread, KeyPage.UNREAD);
               return unread;
             });
@@ -157,8 +207,9 @@ final class ServedLengths {
   private void addAppend(MicroOperation.Append append, Outcome outcome) {
     if (outcome == Outcome.OK || isSwept(append)) {
       int index = indexesByKey.get(append.key());
-      for (int[] lengths : lengthsByNode.values()) {
-        lengths[index] += isIncomplete(lengths, index) ? 1 : 0;
+      ClusterLengths cluster = getLengths(KeyRanges.findCluster(append.key()));
+      for (int[] lengths : cluster.lengthsByNode().values()) {
+        lengths[index] += cluster.isIncomplete(lengths, index) ? 1 : 0;
       }
     }
   }

@@ -102,11 +102,7 @@ final class SweepPlanner {
             .forEach(key -> addOpenAppend(key, getLengths(lengthsByCluster, key)));
       }
     }
-    Map<Integer, KeyPage> pages = new TreeMap<>();
-    lengthsByCluster.forEach(
-        (cluster, lengths) ->
-            pages.put(cluster, createPage(lengths, nextKeys.get(cluster), pageSize, digests)));
-    return pages;
+    return createPages(lengthsByCluster, nextKeys, pageSize, digests);
   }
 
   /** A partition's incomplete keys, and for each cluster the first key that it did not examine. */
@@ -143,26 +139,42 @@ final class SweepPlanner {
     return page;
   }
 
-  private KeyPage createPage(
-      NavigableMap<Long, Integer> lengths,
-      @Nullable Long endKey,
+  /** {@code endKeys} has, for some clusters, the first key that was not examined. */
+  private Map<Integer, KeyPage> createPages(
+      Map<Integer, NavigableMap<Long, Integer>> lengthsByCluster,
+      Map<Integer, Long> endKeys,
       int pageSize,
       DigestCoverage digests) {
-    List<KeyPage.Entry> entries =
-        (endKey == null ? lengths : lengths.headMap(endKey))
-            .entrySet().stream()
-                .map(entry -> new KeyPage.Entry(entry.getKey(), entry.getValue()))
-                .toList();
+    Map<Integer, Long> nextKeys = new HashMap<>(endKeys);
+    List<KeyPage.Entry> entries = new ArrayList<>();
+    lengthsByCluster.forEach(
+        (cluster, lengths) -> {
+          Long endKey = endKeys.get(cluster);
+          List<KeyPage.Entry> examined =
+              (endKey == null ? lengths : lengths.headMap(endKey))
+                  .entrySet().stream()
+                      .map(entry -> new KeyPage.Entry(entry.getKey(), entry.getValue()))
+                      .toList();
+          entries.addAll(examined.subList(0, Math.min(pageSize, examined.size())));
+          if (examined.size() > pageSize) {
+            nextKeys.put(cluster, examined.get(pageSize).key());
+          }
+        });
     LongFunction<KeyState> stateLoader = key -> keys.loadState(0, key);
-    List<KeyPage.Entry> pageEntries =
-        new UncommittedElements(context, stateLoader)
-            .selectIncompleteEntries(
-                entries.subList(0, Math.min(pageSize, entries.size())), digests);
-    return new KeyPage(
-        pageEntries,
-        new ServedLengths(context.history(), stateLoader, digests, pageEntries, Map.of())
-            .findLengths(context.firstSweepRank().get()),
-        entries.size() > pageSize ? Long.valueOf(entries.get(pageSize).key()) : endKey);
+    ServedLengths served =
+        new ServedLengths(
+            context,
+            stateLoader,
+            digests,
+            new UncommittedElements(context, stateLoader).selectIncompleteEntries(entries, digests),
+            Map.of());
+    Map<Integer, KeyPage> pages = new TreeMap<>();
+    for (int cluster : lengthsByCluster.keySet()) {
+      pages.put(
+          cluster,
+          new KeyPage(served.getEntries(cluster), served.selectIncompleteNodes(cluster), nextKeys.get(cluster)));
+    }
+    return pages;
   }
 
   private static NavigableMap<Long, Integer> getLengths(

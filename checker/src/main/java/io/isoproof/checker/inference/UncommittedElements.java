@@ -62,21 +62,10 @@ final class UncommittedElements {
     return entries.stream().filter(entry -> !explainedKeys.contains(entry.key())).toList();
   }
 
-  /** Returns the keys for which some node last served fewer elements than its entry expects. */
   private Set<Long> findIncompleteKeys(
       List<KeyPage.Entry> entries, DigestCoverage digests, Map<Long, LongSet> ignoredValuesByKey) {
-    Set<Long> keys = new HashSet<>();
-    for (List<Integer> lengths :
-        new ServedLengths(context.history(), stateLoader, digests, entries, ignoredValuesByKey)
-            .findLengths(context.firstSweepRank().get())
-            .values()) {
-      for (int index = 0; index < lengths.size(); index++) {
-        if (entries.get(index).isIncomplete(lengths.get(index))) {
-          keys.add(entries.get(index).key());
-        }
-      }
-    }
-    return keys;
+    return new ServedLengths(context, stateLoader, digests, entries, ignoredValuesByKey)
+        .selectIncompleteKeys();
   }
 
   private LongSet listValues(KeyState state) {
