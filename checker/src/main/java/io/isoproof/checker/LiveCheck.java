@@ -80,11 +80,8 @@ public final class LiveCheck implements AutoCloseable {
           proofs.stream()
               .filter(proof -> !proof.type().isCycle() || !pipeline.isUncovered(proof))
               .toList());
-      // The sweep can change a page several times, and each recount would delay the verdict.
-      if (!hasWorkloadEnded()) {
-        pipeline.countCycles();
-        reportProofs(pipeline.findUncoveredCycles());
-      }
+      pipeline.countCycles();
+      reportProofs(pipeline.findUncoveredCycles());
       schedule.recordSearch(scope, System.nanoTime(), pipeline.readWorkNanos() - startNanos);
     }
     return pollInterval;
@@ -151,8 +148,7 @@ public final class LiveCheck implements AutoCloseable {
 
   /**
    * Returns the number of anomalies of each forbidden type so far, without further work. Cycles are
-   * counted until the workload ends, and without those that may rest on the predicted order of
-   * unread appends.
+   * counted without those that may rest on the predicted order of unread appends.
    */
   public Map<AnomalyType, Long> countAnomalies() {
     return pipeline.countAnomalies();

@@ -308,7 +308,11 @@ final class RunFollower {
             check.computeInterimResult(),
             new RunLog(controlStreams.decodeRecords(history))),
         history);
-    nextWarmUpNanos = System.nanoTime() + Math.max(WARM_UP_PAUSE_STEP.multipliedBy(++warmUpCount).toNanos(), MIN_WARM_UP_PAUSE_FACTOR * (System.nanoTime() - startNanos));
+    nextWarmUpNanos =
+        System.nanoTime()
+            + Math.max(
+                WARM_UP_PAUSE_STEP.multipliedBy(++warmUpCount).toNanos(),
+                MIN_WARM_UP_PAUSE_FACTOR * (System.nanoTime() - startNanos));
   }
 
   /** Returns false if the history does not yet have the batches that {@code query} names. */

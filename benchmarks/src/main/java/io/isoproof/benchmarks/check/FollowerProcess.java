@@ -41,7 +41,8 @@ final class FollowerProcess implements AutoCloseable {
       CheckerMessage message = Json.MAPPER.readValue(line, CheckerMessage.class);
       if (message instanceof CheckerMessage.Progress progress) {
         maxAnomalyCount =
-            Math.max(maxAnomalyCount, progress.anomalyCounts().values().stream().reduce(0L, Long::sum));
+            Math.max(
+                maxAnomalyCount, progress.anomalyCounts().values().stream().reduce(0L, Long::sum));
       }
       if (replyType.isInstance(message)) {
         return replyType.cast(message);

@@ -282,7 +282,8 @@ public final class LiveBenchmark implements Callable<Integer> {
               cpuSeconds,
               cpuSeconds * NIGHTLY_TRANSACTIONS_PER_SECOND / (double) transactionCount,
               NIGHTLY_TRANSACTIONS_PER_SECOND,
-              follower.readDiskBytes() / 1e9, follower.getMaxAnomalyCount());
+              follower.readDiskBytes() / 1e9,
+              follower.getMaxAnomalyCount());
     }
   }
 

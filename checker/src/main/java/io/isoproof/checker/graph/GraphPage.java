@@ -1,8 +1,8 @@
 package io.isoproof.checker.graph;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -128,7 +128,8 @@ public final class GraphPage {
   /** The first chunk starts small, because many pages get only a few late edges. */
   private void extendChunks(int edgeCount) {
     if (lastChunk.length < CHUNK_LENGTH) {
-      lastChunk = Arrays.copyOf(lastChunk, Math.min(CHUNK_LENGTH, 2 * lastChunk.length + edgeCount));
+      lastChunk =
+          Arrays.copyOf(lastChunk, Math.min(CHUNK_LENGTH, 2 * lastChunk.length + edgeCount));
       return;
     }
     fullChunks = fullChunks.isEmpty() ? new ArrayList<>() : fullChunks;

@@ -1,11 +1,7 @@
 package io.isoproof.checker.inference;
 
-import io.isoproof.checker.inference.rules.InferenceContext;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.ArrayList;
 import io.isoproof.checker.inference.key.KeyState;
+import io.isoproof.checker.inference.rules.InferenceContext;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.MicroOperation;
 import io.isoproof.history.Outcome;
@@ -17,10 +13,14 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -28,7 +28,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finds what each node last returned to the sweep for some keys. The history has those reads even
- * after the node or the coordinator is lost. One pass over the sweep serves all clusters. One thread owns an instance.
+ * after the node or the coordinator is lost. One pass over the sweep serves all clusters. One
+ * thread owns an instance.
  */
 final class ServedLengths {
   private final HistorySource history;
@@ -40,6 +41,7 @@ final class ServedLengths {
 
   /** The index of each key among the entries of its cluster. */
   private final Long2IntMap indexesByKey = new Long2IntOpenHashMap();
+
   private final NavigableMap<Long, DigestCoverage.Entry> digestsByRank = new TreeMap<>();
   private final Map<Long, List<Long>> keysByRange;
 
@@ -94,12 +96,14 @@ final class ServedLengths {
   Map<String, List<Integer>> selectIncompleteNodes(int clusterIndex) {
     ClusterLengths cluster = getLengths(clusterIndex);
     Map<String, List<Integer>> incompleteLengths = new TreeMap<>();
-    cluster.lengthsByNode().forEach(
-        (node, lengths) -> {
-          if (cluster.streamIncompleteIndexes(lengths).findAny().isPresent()) {
-            incompleteLengths.put(node, IntArrayList.wrap(lengths));
-          }
-        });
+    cluster
+        .lengthsByNode()
+        .forEach(
+            (node, lengths) -> {
+              if (cluster.streamIncompleteIndexes(lengths).findAny().isPresent()) {
+                incompleteLengths.put(node, IntArrayList.wrap(lengths));
+              }
+            });
     return incompleteLengths;
   }
 
@@ -108,7 +112,9 @@ final class ServedLengths {
     Set<Long> keys = new HashSet<>();
     for (ClusterLengths cluster : lengthsByCluster.values()) {
       for (int[] lengths : cluster.lengthsByNode().values()) {
-        cluster.streamIncompleteIndexes(lengths).forEach(index -> keys.add(cluster.entries().get(index).key()));
+        cluster
+            .streamIncompleteIndexes(lengths)
+            .forEach(index -> keys.add(cluster.entries().get(index).key()));
       }
     }
     return keys;
@@ -126,7 +132,8 @@ final class ServedLengths {
       return true;
     }
     history.readKeys(blockIndex, block);
-    return Arrays.stream(block.getKeys(), 0, block.getKeyCount()).anyMatch(indexesByKey::containsKey);
+    return Arrays.stream(block.getKeys(), 0, block.getKeyCount())
+        .anyMatch(indexesByKey::containsKey);
   }
 
   private void addBlock(int blockIndex, TransactionBlock block) {
@@ -193,13 +200,15 @@ final class ServedLengths {
   private void setLength(String node, long key, int length) {
     ClusterLengths cluster = getLengths(KeyRanges.findCluster(key));
     int[] lengths =
-        cluster.lengthsByNode().computeIfAbsent(
-            node,
-            _ -> {
-              int[] unread = new int[cluster.entries().size()];
-              Arrays.fill(unread, KeyPage.UNREAD);
-              return unread;
-            });
+        cluster
+            .lengthsByNode()
+            .computeIfAbsent(
+                node,
+                _ -> {
+                  int[] unread = new int[cluster.entries().size()];
+                  Arrays.fill(unread, KeyPage.UNREAD);
+                  return unread;
+                });
     lengths[indexesByKey.get(key)] = length;
   }
 

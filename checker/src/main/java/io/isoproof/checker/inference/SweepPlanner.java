@@ -25,7 +25,6 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Says what the final sweep should find, and what it has yet to find. One thread owns it. */
 final class SweepPlanner {
@@ -172,7 +171,10 @@ final class SweepPlanner {
     for (int cluster : lengthsByCluster.keySet()) {
       pages.put(
           cluster,
-          new KeyPage(served.getEntries(cluster), served.selectIncompleteNodes(cluster), nextKeys.get(cluster)));
+          new KeyPage(
+              served.getEntries(cluster),
+              served.selectIncompleteNodes(cluster),
+              nextKeys.get(cluster)));
     }
     return pages;
   }

@@ -234,7 +234,8 @@ public final class CycleSearch {
         undecidedPages.clear(page);
       } else if (!results.containsKey(page)
           || isOutdated.test(page)
-          || ((graph.getPage(page).getBaseVertex() < recentRank || results.get(page).wasPageEmpty()) && results.get(page).isStale(versions, timeline))) {
+          || ((graph.getPage(page).getBaseVertex() < recentRank || results.get(page).wasPageEmpty())
+              && results.get(page).isStale(versions, timeline))) {
         pageIndexes.add(page);
       }
     }
@@ -244,7 +245,13 @@ public final class CycleSearch {
             this::requestPage,
             (worker, page) ->
                 new PageResult(
-                    searches.get(worker), versions, timeline, searchedTypes, page, graph.getPage(page).getVersion() == 0, visitsPerPage));
+                    searches.get(worker),
+                    versions,
+                    timeline,
+                    searchedTypes,
+                    page,
+                    graph.getPage(page).getVersion() == 0,
+                    visitsPerPage));
     for (int index = 0; index < updated.size(); index++) {
       candidatePages.set(pageIndexes.get(index), !updated.get(index).isAcyclicForAllTypes());
       undecidedPages.set(pageIndexes.get(index), updated.get(index).hasUndecidedType());
@@ -362,7 +369,8 @@ public final class CycleSearch {
     }
     if (cycles.isEmpty()) {
       List<Integer> otherPages = listPages(result -> result.hasNarrowerCycle(searchedType));
-      cycles = findShortCycles(type, selectStably(otherPages, OTHER_PAGES_PER_EXAMPLE * count), count);
+      cycles =
+          findShortCycles(type, selectStably(otherPages, OTHER_PAGES_PER_EXAMPLE * count), count);
     }
     return cycles;
   }

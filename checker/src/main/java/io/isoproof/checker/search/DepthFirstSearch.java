@@ -1,6 +1,5 @@
 package io.isoproof.checker.search;
 
-import io.isoproof.checker.graph.Timeline;
 import static io.isoproof.checker.search.CycleAutomaton.UNRESTRICTED;
 import static io.isoproof.checker.search.CycleAutomaton.getState;
 import static io.isoproof.checker.search.CycleAutomaton.getVertex;
@@ -10,6 +9,7 @@ import io.isoproof.checker.graph.Adjacency;
 import io.isoproof.checker.graph.DependencyGraph;
 import io.isoproof.checker.graph.GraphPage;
 import io.isoproof.checker.graph.RankSet;
+import io.isoproof.checker.graph.Timeline;
 import io.isoproof.checker.graph.TimelineUnion;
 import io.isoproof.checker.storage.Prefetcher;
 import io.isoproof.proof.AnomalyType;
@@ -183,7 +183,10 @@ final class DepthFirstSearch {
     return status;
   }
 
-  /** Prefetches the edges and times of a page and of the next one, which a search from its end enters. */
+  /**
+   * Prefetches the edges and times of a page and of the next one, which a search from its end
+   * enters.
+   */
   void prefetchPage(int pageIndex) {
     for (int page = pageIndex; page < Math.min(pageIndex + 2, graph.getPageCount()); page++) {
       Adjacency adjacency = graph.getPage(page).getAdjacency();
