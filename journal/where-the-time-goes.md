@@ -97,3 +97,7 @@ One run each. The cell has 100 one-core machines: a coordinator, five recorders,
 The target of 15 s is stated for a night on one machine, where nine nodes, their readers and the checker share 32 cores. No such night has run since the rotation and the readers. Which role's CPU time limits its sweep? And does the checker count a cycle for each logged firing of a rare bug, which the last night left in doubt? The night needs an otherwise idle machine for an hour.
 
 The same packed cell is repeated after the changes to the workers and to [placement](placement.md): does it now hold 204,000 a second, and which role sets its verdict time?
+
+## The question for 400 workers
+
+Do 400 workers on 20 one-core machines hold 50,000 a second against nine nodes, with real round trips? Loopback has none, so one machine cannot show where their 8 ms a transaction go.
