@@ -23,6 +23,7 @@ import io.isoproof.recorder.HistoryReader;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.network.NetworkHistoryReader;
 import io.isoproof.report.CheckReport;
+import io.isoproof.report.ProofFile;
 import io.isoproof.report.explain.KeyTimelines;
 import io.isoproof.report.output.ReportDirectory;
 import io.isoproof.report.output.ReportWarmUp;
@@ -348,8 +349,7 @@ final class RunFollower {
                         .filter(record -> !stored.contains(record)))
                 .toList());
     CheckReport report = new CheckReport(directory.toString(), checkedHistory, result, log);
-    CompletableFuture<Void> timelines =
-        CompletableFuture.runAsync(() -> storeTimelines(checkedHistory, result));
+    CompletableFuture<Void> timelines = startStoringTimelines(checkedHistory, report);
     StringWriter text = new StringWriter();
     BadInputException failure = null;
     try {
@@ -374,15 +374,18 @@ final class RunFollower {
   /**
    * Only a local run has its manifest here, and its history at hand for {@code isoproof explain}.
    */
-  private void storeTimelines(HistorySource checkedHistory, CheckResult result) {
-    if (result.proofs().isEmpty() || new RunFiles(directory).hasManifest()) {
-      return;
+  private CompletableFuture<Void> startStoringTimelines(
+      HistorySource checkedHistory, CheckReport report) {
+    if (report.result().proofs().isEmpty() || new RunFiles(directory).hasManifest()) {
+      return CompletableFuture.allOf();
     }
+    List<Proof> proofs = report.listProofsByIncident().stream().map(ProofFile::proof).toList();
+    return CompletableFuture.runAsync(() -> storeTimelines(checkedHistory, proofs));
+  }
+
+  private void storeTimelines(HistorySource checkedHistory, List<Proof> proofs) {
     try {
-      KeyTimelines.storeTimelines(
-          checkedHistory,
-          result.proofs().values().stream().flatMap(List::stream).toList(),
-          directory);
+      KeyTimelines.storeTimelines(checkedHistory, proofs, directory);
     } catch (IOException | RuntimeException e) {
       System.err.println(
           "cannot write " + KeyTimelines.FILE_NAME + ": " + e); // The verdict stands.

@@ -93,6 +93,27 @@ class BugBundleTest {
     assertThat(bundle.resolve("statements.txt")).content().contains("\nappend(7, 1)\n");
   }
 
+  @Test
+  void permittedAnomalyIsNotPresentedAsAViolation() throws IOException {
+    CheckReport report =
+        new RunFixture()
+            .addTransactions(RunFixture.WRITE_SKEW)
+            .writeReport(directory.resolve("run"));
+    BugSubject subject =
+        new BugSubject(
+            RunResults.summarizeReport(report),
+            report.listPermittedProofFiles().getFirst().proof(),
+            null,
+            null);
+
+    BugBundle.assembleBundle(subject, null, null, UnaryOperator.identity(), List.of())
+        .writeFiles(directory.resolve("bundle"));
+
+    assertThat(directory.resolve("bundle/README.md"))
+        .content()
+        .contains("models permit this anomaly");
+  }
+
   private static String formatLine(int second, String message) {
     return Instant.ofEpochMilli(RunFixture.START_MILLIS).plusSeconds(second) + " " + message;
   }

@@ -137,6 +137,9 @@ final class BugSummary {
   private void addProof(Proof proof) {
     Explanation explanation = ProofExplainer.explainProof(proof);
     addParagraph("## Proof");
+    if (subject.results().permittedAnomalyTypes().contains(proof.type())) {
+      addParagraph("The checked models permit this anomaly. Only other models forbid it.");
+    }
     // An indented code block needs no escapes, and no text can end it.
     addParagraph(explanation.toPlainText().indent(4).stripTrailing());
     if (proof.type() == AnomalyType.GARBAGE_READ) {
