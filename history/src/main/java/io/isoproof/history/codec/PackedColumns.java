@@ -77,11 +77,14 @@ public final class PackedColumns {
     long[] values = column.elements();
     byte[] input = reader.getBytes();
     byte[] bytes = input.length < Long.BYTES ? Arrays.copyOf(input, Long.BYTES) : input;
+    int shift = Long.numberOfTrailingZeros(mask);
+    boolean isContiguous = isContiguous(mask);
     int lastWordOffset = bytes.length - Long.BYTES;
     for (int index = 0; index < count; index++, bitOffset += width) {
       int offset = Math.min((int) (bitOffset >>> 3), lastWordOffset);
       long word = (long) WORDS.get(bytes, offset);
-      values[index] = base + Long.expand(word >>> ((int) bitOffset - (offset << 3)), mask);
+      long bits = word >>> ((int) bitOffset - (offset << 3));
+      values[index] = base + (isContiguous ? bits << shift & mask : Long.expand(bits, mask));
     }
   }
 
@@ -103,6 +106,11 @@ public final class PackedColumns {
     return normalizeMask(mask);
   }
 
+  /** A shift then replaces the operations that are fast only with C2 and with BMI2. */
+  private static boolean isContiguous(long mask) {
+    return ((mask + Long.lowestOneBit(mask)) & mask) == 0;
+  }
+
   private static long normalizeMask(long mask) {
     if (mask == 0) {
       return 1;
@@ -113,10 +121,13 @@ public final class PackedColumns {
   private static void writeDifferences(
       ByteWriter writer, long[] values, int count, long base, long mask) {
     int width = Long.bitCount(mask);
+    int shift = Long.numberOfTrailingZeros(mask);
+    boolean isContiguous = isContiguous(mask);
     long word = 0;
     int bitCount = 0;
     for (int index = 0; index < count; index++) {
-      long bits = Long.compress(values[index] - base, mask);
+      long difference = values[index] - base;
+      long bits = isContiguous ? difference >>> shift : Long.compress(difference, mask);
       word |= bits << bitCount;
       bitCount += width;
       if (bitCount >= Long.SIZE) {

@@ -14,6 +14,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Objects;
 import org.slf4j.Logger;
@@ -29,7 +30,10 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
+    // Ratis registers with this server, whose start need not wait for RocksDB's.
+    Thread.ofPlatform().daemon().start(ManagementFactory::getPlatformMBeanServer);
     try {
+      restoreDefaultTermination();
       String runSecret =
           Objects.requireNonNull(System.getenv(AccessToken.VARIABLE), AccessToken.VARIABLE);
       Replica replica = startNode(NodeArguments.parseArguments(List.of(arguments), runSecret));
@@ -43,6 +47,19 @@ public final class NodeMain {
       LOGGER.error("The node failed", e);
     }
     System.exit(1);
+  }
+
+  /** Makes SIGTERM end the process at once. The JVM's exit waits 300 ms for threads in sockets. */
+  private static void restoreDefaultTermination() throws ReflectiveOperationException {
+    // Reflection avoids javac's warning about sun.misc, which cannot be suppressed.
+    Class<?> signalType = Class.forName("sun.misc.Signal");
+    Class<?> handlerType = Class.forName("sun.misc.SignalHandler");
+    signalType
+        .getMethod("handle", signalType, handlerType)
+        .invoke(
+            null,
+            signalType.getConstructor(String.class).newInstance("TERM"),
+            handlerType.getField("SIG_DFL").get(null));
   }
 
   private static Replica startNode(NodeArguments arguments) throws IOException {
