@@ -413,6 +413,9 @@ final class ActiveRun {
         }
         LOGGER.info("Ending run {}", getAssignment().runId());
         RunCompletion completion = endedRuns.addEnd(end.get()).completion();
+        if (end.get().kind() == RunEnd.Kind.FINISHED && !end.get().leaveNodesRunning()) {
+          processFaults.abandonRemovals();
+        }
         statuses = new ArrayList<>(healAndStop(!end.get().leaveNodesRunning(), deleteNodeData));
         releaseMachine(!end.get().leaveNodesRunning(), completion).ifPresent(statuses::add);
         if (completion != RunCompletion.UNFINISHED) {

@@ -8,6 +8,7 @@ import io.isoproof.agent.fault.FaultActuator.Effect;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.service.ProcessFaultContext.Transition;
 import io.isoproof.api.FaultContext;
+import io.isoproof.api.FaultEffect;
 import io.isoproof.api.NodeFaultType;
 import java.io.IOException;
 import java.util.List;
@@ -40,6 +41,7 @@ final class ProcessFaults {
   private final AgentHost host;
   private final RunHost runHost;
   private volatile boolean restartsEnabled = true;
+  private volatile boolean removalsAbandoned;
 
   ProcessFaults(AgentHost host, RunHost runHost, ProcessSupervisor supervisor) {
 
@@ -51,6 +53,14 @@ final class ProcessFaults {
   /** Makes later heals leave processes stopped, for a run that is ending. */
   void disableRestarts() {
     restartsEnabled = false;
+  }
+
+  /**
+   * Lets the undo of a removal fail, for a run whose nodes never start again. It may need them, and
+   * a stuck fault would keep this agent from serving further runs.
+   */
+  void abandonRemovals() {
+    removalsAbandoned = true;
   }
 
   /** Makes a fault miss each target for whose stop or start it is still waiting. */
@@ -171,7 +181,15 @@ final class ProcessFaults {
   private String undoOnProcess(
       long faultId, ProcessFault fault, NodeFaultType type, SupervisedProcess process)
       throws Exception {
-    String evidence = type.undoFault(createUndoContext(faultId, fault, process));
+    String evidence;
+    try {
+      evidence = type.undoFault(createUndoContext(faultId, fault, process));
+    } catch (IOException e) {
+      if (!removalsAbandoned || type.getEffect() != FaultEffect.REMOVES_NODE) {
+        throw e;
+      }
+      evidence = "may be no member of the finished run's cluster";
+    }
     // The heal of a fault that does not hold the process must not wait for its stop or its start.
     if (!type.getEffect().haltsTargets() && !process.getRecord().listFaultIds().contains(faultId)) {
       return evidence.isEmpty() ? "nothing remains" : evidence;

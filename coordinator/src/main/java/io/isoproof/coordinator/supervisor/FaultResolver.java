@@ -143,20 +143,25 @@ record FaultResolver(
         && !createMinoritySelector(fault).admitsTargets(fault.targets(), listDownProcesses(fault));
   }
 
-  /** Returns whether the targets, with the nodes that are lost or removed, would be no minority. */
-  boolean wouldRemoveMajority(FaultSpecification fault) {
+  /** Returns why {@code fault} must not remove its targets now, if it is of such a kind. */
+  Optional<String> findRemovalProblem(FaultSpecification fault) {
     if (!fault.removesNodes()) {
-      return false;
+      return Optional.empty();
     }
-    Set<String> removedNodes = new TreeSet<>(faultLog.listRemovedNodes());
-    removedNodes.addAll(fault.targets());
+    if (!fault.targets().stream().allMatch(nodes.getTimeline()::hasBeenUp)) {
+      return Optional.of("a target has never been ready"); // No heal waits for such a node.
+    }
+    Set<String> absentNodes = new TreeSet<>(faultLog.listRemovedNodes());
+    absentNodes.addAll(fault.targets());
     listCandidates(TargetRole.DATABASE, fault).stream()
         .filter(nodes::isNodeLost)
-        .forEach(removedNodes::add);
+        .forEach(absentNodes::add);
     return context.database().getVoterGroups(fault.computeClusterIndex()).stream()
         .filter(voters -> voters.stream().anyMatch(fault.targets()::contains))
-        .anyMatch(
-            voters -> 2 * voters.stream().filter(removedNodes::contains).count() >= voters.size());
+        .filter(
+            voters -> 2 * voters.stream().filter(absentNodes::contains).count() >= voters.size())
+        .findAny()
+        .map(_ -> "with the nodes that are lost or removed, its targets would be no minority");
   }
 
   /** Returns the nodes of the cluster of {@code fault} that are up. */

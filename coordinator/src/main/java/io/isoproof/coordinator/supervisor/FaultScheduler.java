@@ -266,7 +266,7 @@ public final class FaultScheduler {
       if (skipReason.isEmpty()
           && coversAgents(inherited.get(), parts)
           && resolver.findMissingAgent(inherited.get().specification()).isEmpty()
-          && !resolver.wouldRemoveMajority(inherited.get().specification())
+          && resolver.findRemovalProblem(inherited.get().specification()).isEmpty()
           && !resolver.exceedsMinority(inherited.get().specification())) {
         effects.addParts(faultId, parts);
         skippedKinds.recordStart(inherited.get().specification());
@@ -309,16 +309,12 @@ public final class FaultScheduler {
   }
 
   private Optional<String> findRejectionReason(FaultSpecification fault) {
-    if (resolver.wouldRemoveMajority(fault)) {
-      return Optional.of(
-          "with the nodes that are lost or removed, its targets would be no minority of the voters");
-    }
     return resolver.wouldStopRecording(fault)
         ? Optional.of("with the recorders that are not active, its targets would be a majority")
         : resolver
             .findMissingAgent(fault)
-            .map(
-                agent -> "agent " + agent + " is unreachable, so its machine would keep its links");
+            .map(agent -> "agent " + agent + " is unreachable, so its machine would keep its links")
+            .or(() -> resolver.findRemovalProblem(fault));
   }
 
   private void startFault(ResolvedFault fault, long scheduledMillis, long durationMillis) {

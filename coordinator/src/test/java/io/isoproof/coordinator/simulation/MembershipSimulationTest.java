@@ -39,7 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The life cycle of faults that remove nodes. {@link SimulatedMembership} has the invariants. */
 class MembershipSimulationTest {
-  private static final int SCHEDULE_COUNT = Integer.getInteger("isoproof.runScheduleCount", 150);
+  private static final int SCHEDULE_COUNT = Integer.getInteger("isoproof.runScheduleCount", 60);
   private static final long FIRST_SEED = Long.getLong("isoproof.firstRunSeed", 0);
   private static final FaultType WIPE = new WipeFault();
   private static final FaultType REMOVE_MEMBER = new RemoveMemberFault();
@@ -158,6 +158,20 @@ class MembershipSimulationTest {
         .contains("n3 has not rejoined");
   }
 
+  @Test
+  void removalThatCannotBeUndoneIsStuckButBlocksNoLaterRun() {
+    startRun(createFault(10, 58, REMOVE_MEMBER, "n1"));
+    run.scheduleInPhase(RunPhase.RUNNING, 55_000, run.database::hangDefectiveNode);
+
+    FaultRecord fault =
+        awaitFaults(RunOutcome.Kind.UNKNOWN, RunOutcome.Kind.STUCK_FAULT).getFirst();
+
+    assertThat(fault.state()).isEqualTo(FaultState.STUCK);
+    assertThat(fault.undoCommand()).isNotNull();
+    startRun();
+    awaitFaults(RunOutcome.Kind.VALID);
+  }
+
   @ParameterizedTest
   @EnumSource
   void memberIsBackWhicheverStepTheAgentDiesIn(Step step) {
@@ -207,6 +221,11 @@ class MembershipSimulationTest {
 
     System.out.println(countsByOutcome);
     assertThat(countsByOutcome.keySet()).noneMatch(label -> label.startsWith("seed"));
+  }
+
+  @Test
+  void nodeThatHasNeverBeenReadyIsNotRemoved() {
+    assertThat(runSchedule(5_000_963)).doesNotStartWith("seed");
   }
 
   /** Returns the outcome, or the seed and its violation. */

@@ -44,7 +44,7 @@ class MembershipTest {
         Node removedNode = cluster.awaitLeader();
         List<Node> members =
             cluster.getNodes().stream().filter(node -> !node.equals(removedNode)).toList();
-        membership.removeMember(removedNode);
+        assertThat(membership.removeMember(removedNode, Duration.ofMinutes(3))).isTrue();
         appendToProbeKey(cluster);
 
         // After a reboot, the members need the status of every node, also of the removed one.

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -39,19 +40,22 @@ public final class MembershipClient implements AutoCloseable {
    */
   public void addMember(Node member, Supplier<Optional<String>> leaderName)
       throws InterruptedException {
-    repeatExchange(
-        leaderName,
-        connection ->
-            sendRequest(
-                connection,
-                Frames.ADD_MEMBER,
-                Unpooled.buffer().writeInt(member.index()),
-                MembershipClient::isSuccess));
+    var _ =
+        repeatExchange(
+            ChronoUnit.FOREVER.getDuration(),
+            leaderName,
+            connection ->
+                sendRequest(
+                    connection,
+                    Frames.ADD_MEMBER,
+                    Unpooled.buffer().writeInt(member.index()),
+                    MembershipClient::isSuccess));
   }
 
-  /** Returns once the removal of {@code member} is committed. */
-  public void removeMember(Node member) throws InterruptedException {
-    repeatExchange(
+  /** Returns whether the removal of {@code member} is confirmed within about {@code timeout}. */
+  public boolean removeMember(Node member, Duration timeout) throws InterruptedException {
+    return repeatExchange(
+        timeout,
         Optional::empty,
         connection -> {
           long version =
@@ -72,9 +76,13 @@ public final class MembershipClient implements AutoCloseable {
     return reply.result() == Frames.OK;
   }
 
-  private void repeatExchange(Supplier<Optional<String>> leaderName, Exchange exchange)
+  private boolean repeatExchange(
+      Duration timeout, Supplier<Optional<String>> leaderName, Exchange exchange)
       throws InterruptedException {
-    for (int index = 0; ; index = (index + 1) % cluster.nodes().size()) {
+    long startNanos = System.nanoTime();
+    for (int index = 0;
+        timeout.compareTo(Duration.ofNanos(System.nanoTime() - startNanos)) > 0;
+        index = (index + 1) % cluster.nodes().size()) {
       Optional<Node> leader =
           leaderName
               .get()
@@ -83,10 +91,11 @@ public final class MembershipClient implements AutoCloseable {
                       cluster.nodes().stream().filter(node -> node.name().equals(name)).findAny());
       if ((leader.isPresent() && tryExchange(leader.get(), exchange))
           || tryExchange(cluster.nodes().get(index), exchange)) {
-        return;
+        return true;
       }
       Thread.sleep(RETRY_DELAY);
     }
+    return false;
   }
 
   private boolean tryExchange(Node node, Exchange exchange) throws InterruptedException {
