@@ -82,6 +82,22 @@ and the output are as before. An index in the segments was rejected on paper: st
 The profile is flat: the compiler has a quarter, the wall times about 15% and the index of all clock samples about 12%, which the order
 of any export needs. A night was not measured, and will miss the target of 2 s on so few cores.
 
+### Bounds in the summary
+
+Both passes still read and verified every byte. Each segment's summary now ends with its first and last start time, its highest process, and up to 1,024 prefixes of its keys. A reader parses them only
+for a search, and an older segment is searched as before. **Wrong guess** above: that stored histories without an index rule one out.
+
+`bin/benchmark live --shapes default --transactions 36m --repeats 0` has 12 minutes, and a sweep of nine nodes with digests. Five shared cores, alternately; the outputs are equal.
+
+| | Two keys, s | One second, with 57,500 transactions, s |
+|---|---|---|
+| Before | 3.1; 2.7; 2.6 | 4.2; 3.9; 4.3 |
+| With the bounds | 2.0; 2.0; 2.1 | 3.3; 3.5; 3.4 |
+| Also only C1 | 2.7; 2.7 | 4.5; 4.4 |
+
+**What stands in the way of 2 s.** The JVM's start takes 0.5 s, and the compilers most of the 8 CPU seconds. In the export of two keys, 40% of the other samples build the timeline from all clock samples of the run. That part grows with the
+run's duration, and the order of an export needs it. A timeline of the selected blocks alone would be sound, but was not built. A window also decodes each block with an append that it has read, and cold keys live for minutes.
+
 ## Import and check of EDN
 
 A million transactions in 339 MB, on five cores. CPU seconds, and wall seconds in parentheses:
@@ -96,3 +112,6 @@ A million transactions in 339 MB, on five cores. CPU seconds, and wall seconds i
 The target of half is missed. On 7 cores or more, that file was already compiled with C1 only, so only the batches gain there.
 **Wrong guess:** that the batches were half of an import. `Long.compress` and `Long.expand`, which only C2 turns into instructions, take
 21%, and larger batches pack more columns with them. The check's largest method has 9%.
+
+A shift now replaces those two operations if a column's mask is contiguous. An import of 917,000 transactions in 407 MB went from 18.8, 18.2 and 18.1 to 16.5, 15.8 and 16.6 CPU seconds.
+Columns of bit fields still spend 14% there, and parsing has 34%, with no method above 6%.

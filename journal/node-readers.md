@@ -30,4 +30,6 @@ Starting a reader cost 6 CPU seconds on each node.
 **Wrong guess:** that the network would be this fleet's limit. A worker machine received 426 MB/s, not the 140 MB/s of a one-core machine. There a reader about doubles the work of the slowest node, so the sweep may be faster
 without readers. That was not measured: `-Disoproof.minReadCountForReaders=N` in the coordinator's `ISOPROOF_JAVA_OPTIONS` sets the threshold.
 
+[Equal replies](equal-replies.md) have since made a worker that reads all nodes nine times cheaper at decoding, which a reader cannot share. That favors a higher threshold on fast networks, and was not measured either.
+
 The remedy for both cases is to let the idle worker processes take ranges from the far end of a slow reader's list. A task has no partial result yet, so its ranges cannot be divided once it runs.

@@ -106,6 +106,9 @@ The fewer ranges are the key layout's gain, which was not timed alone.
 
 With 7 s of reads, the simulator's longest times to the verdict after the loss of a machine are 12.9 s for a checker's, 13.6 s for a recorder's, 20.5 s for a worker's, 27.8 s for a node's and **30.4 s** for the coordinator's, whose successor reads everything again. With 5 s, all are under 28 s.
 
+A pass used to wait for the timeouts of its reads on a node whose machine had been found lost. It now cancels the tasks that read only such nodes. With 5 s of reads, the longest time after the loss of a node's machine fell from
+27.2 to 25.2 s, and the coordinator's is 25.4 s. `timeouts.agent` is 15 s of each. [Equal replies](equal-replies.md) has the next step for the reads themselves.
+
 ### What failed
 
 - **Faster decoding.** Four loops, with and without branches, took 107 to 116 ns a list. The allocation and the loop's exit are the cost, not the bytes.
