@@ -1,5 +1,5 @@
 # yaml-language-server: $schema=../docs/test-file.schema.json
-# 360 million transactions in 6 minutes on 500 machines with one core, which run as 5 cells.
+# 360 million transactions in 6 minutes on 500 machines with one core, which run as 8 cells.
 #   once:             isoproof credentials examples/credentials
 #   on each machine:  isoproof agent --coordinator root-1:7000,root-2:7000 --credentials credentials --firewall
 #   on root-1:        isoproof run examples/cells.yaml

@@ -23,8 +23,11 @@ public record CellPlanner(RunManifest manifest, List<AgentDescription> agents, i
   /** What one coordinator on one core serves well (journal/cells.md). */
   private static final int AGENTS_PER_CELL = 100;
 
-  /** What recorders on one core each sustain (journal/placement.md). */
-  private static final int MAX_RATE_PER_CELL = 210_000;
+  /**
+   * Two thirds of the rate at which a checker on one core falls behind the default shapes.
+   * Recorders on one core sustain more (journal/placement.md).
+   */
+  private static final int MAX_RATE_PER_CELL = 130_000;
 
   /** A coordinator listens on the port of the last possible recorder. */
   private static final int COORDINATOR_PORT_OFFSET = RecorderGroup.MAX_RECORDER_COUNT - 1;
