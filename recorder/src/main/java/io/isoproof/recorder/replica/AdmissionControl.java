@@ -46,6 +46,11 @@ final class AdmissionControl {
 
   long computePauseNanos(int stream) {
     accrueCredit();
+    // Even one batch from a writer makes a peer's next segment overlap, so that it must be decoded
+    // and compacted again. That would raise a lagging recorder's backlog without bound.
+    if (backlog.get().countFreeLogs() == 0 && requiredCreditByStream.containsKey(stream)) {
+      return (long) MAX_PAUSE_NANOS;
+    }
     double debt = requiredCreditByStream.get(stream) - totalCredit;
     return debt <= 0 ? 0 : (long) Math.min(MAX_PAUSE_NANOS, debt / getCreditPerNano());
   }

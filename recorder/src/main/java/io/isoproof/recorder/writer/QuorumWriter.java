@@ -36,6 +36,12 @@ public final class QuorumWriter implements StateMachine {
   /** A recorder that lags further copies segments from a peer, which need no compaction. */
   private static final long RETENTION_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /**
+   * The same for a recorder that asks for pauses. If the majority comes to need it, writers stall
+   * for about this long.
+   */
+  private static final long PACED_RETENTION_NANOS = Duration.ofMillis(1500).toNanos();
+
   private final int stream;
   private final BufferLimits limits;
   private final Environment environment;
@@ -45,6 +51,9 @@ public final class QuorumWriter implements StateMachine {
 
   /** The time at which each retained, recorded batch was recorded. */
   private final LongArrayFIFOQueue recordedNanos = new LongArrayFIFOQueue();
+
+  /** The same for the batches that were recorded within {@link #PACED_RETENTION_NANOS}. */
+  private final LongArrayFIFOQueue recentlyRecordedNanos = new LongArrayFIFOQueue();
 
   private final BitSet answeredRecorders = new BitSet();
   private final long[] sortedLengths;
@@ -155,8 +164,15 @@ public final class QuorumWriter implements StateMachine {
     return isStreamKnownUnused()
         && sequence < batches.getEndSequence()
         && sequence >= batches.getFirstSequence()
-        && recorder.reportedLength >= batches.getFirstSequence()
+        && recorder.reportedLength >= getFirstOfferedSequence(recorder)
         && batches.countBytes(recorder.reportedLength, sequence) < windowBytes;
+  }
+
+  /** Returns the sequence number below which {@code recorder} must copy from its peers. */
+  private long getFirstOfferedSequence(RecorderProgress recorder) {
+    return recorder.isPaced
+        ? Math.max(batches.getFirstSequence(), recordedLength - recentlyRecordedNanos.size())
+        : batches.getFirstSequence();
   }
 
   private void sendAppend(RecorderProgress recorder, List<byte[]> payloads) {
@@ -169,7 +185,7 @@ public final class QuorumWriter implements StateMachine {
             stream,
             recorder.nextSequence,
             payloads,
-            batches.getFirstSequence(),
+            getFirstOfferedSequence(recorder),
             recorder.attempt,
             streamCounts,
             environment.readStamp()));
@@ -237,12 +253,17 @@ public final class QuorumWriter implements StateMachine {
       while (recordedLength < majorityLength) {
         streamCounts = streamCounts.addCounts(batches.getInvocationCounts(recordedLength++));
         recordedNanos.enqueue(environment.readTimerNanos());
+        recentlyRecordedNanos.enqueue(environment.readTimerNanos());
       }
       listener.onAcknowledged(recordedLength, runCounts);
     }
     while (batches.getFirstSequence() < sortedLengths[0] || exceedsRetention()) {
       batches.removeFirst();
       recordedNanos.dequeueLong();
+    }
+    while (!recentlyRecordedNanos.isEmpty()
+        && environment.readTimerNanos() - recentlyRecordedNanos.firstLong() > PACED_RETENTION_NANOS) {
+      recentlyRecordedNanos.dequeueLong();
     }
   }
 

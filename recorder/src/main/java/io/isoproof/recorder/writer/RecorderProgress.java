@@ -18,6 +18,9 @@ final class RecorderProgress {
   /** The end of the pause that the recorder asked for. */
   long resumeNanos;
 
+  /** Whether the recorder's last reply asked for a pause. */
+  boolean isPaced;
+
   long batchIntervalNanos;
 
   /** The start of the send window, which survives the recorder's restart. */
@@ -38,6 +41,7 @@ final class RecorderProgress {
   /** Applies a reply of the latest known incarnation. */
   void update(Acknowledgement reply, long nowNanos) {
     resumeNanos = nowNanos + reply.flowControl().pauseNanos();
+    isPaced = reply.flowControl().pauseNanos() > 0;
     batchIntervalNanos = reply.flowControl().batchIntervalNanos();
     confirmedLength = Math.max(confirmedLength, reply.length());
     reportedLength = confirmedLength;

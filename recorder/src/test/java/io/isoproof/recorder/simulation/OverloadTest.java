@@ -1,5 +1,6 @@
 package io.isoproof.recorder.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.recorder.RecorderStatus;
@@ -76,6 +77,20 @@ final class OverloadTest {
     simulation.runFor(8);
 
     assertThat(simulation.runFor(10).longestStallMillis()).isLessThan(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.25, 12", "0.5, 12", "0.5, 40"})
+  void slowRecorderKeepsItsBacklogBoundedAndStallsWritersBrieflyOnceTheyNeedIt(
+      double speed, int failureSecond) {
+    OverloadSimulation simulation = new OverloadSimulation(SEED, 20, 2 * BEST_RATE);
+    IntStream.range(0, 5).forEach(index -> simulation.getRecorder(index).setSpeed(2));
+    simulation.getRecorder(2).setSpeed(speed);
+    assertThat(simulation.runFor(failureSecond).maxLogCount()).isLessThanOrEqualTo(20);
+    simulation.getRecorder(0).destroy();
+    simulation.getRecorder(1).destroy();
+
+    assertThat(simulation.runFor(10).longestStallMillis()).isLessThan(3_500);
   }
 
   @ParameterizedTest
