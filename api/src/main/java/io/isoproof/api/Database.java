@@ -1,12 +1,13 @@
 package io.isoproof.api;
 
+import java.util.OptionalInt;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /**
- * One process's handle on the cluster. Thread-safe. Workers call {@link #loadDriver}, {@link
+ * One process's handle on the cluster. Thread-safe. Workers call {@link #loadDriver}, {@link #getCarrierThreadCount}, {@link
  * #openClient} and {@link #openPinnedClient}. The coordinator calls the other methods, and an agent
  * does so in its place for nodes that only it can reach.
  */
@@ -17,6 +18,15 @@ public interface Database extends AutoCloseable {
    * and may open clients before it returns, or after it has thrown.
    */
   default void loadDriver(int clientCount) throws Exception {}
+
+  /**
+   * Returns how many carrier threads run the workload of {@code clientCount} clients, or empty for
+   * the default: four, and at most one for each processor. One thread needs the least CPU time for
+   * a transaction. A driver that computes much, or blocks in native code, needs more.
+   */
+  default OptionalInt getCarrierThreadCount(int clientCount) {
+    return OptionalInt.empty();
+  }
 
   /**
    * Opens a client for one worker. A failure is retried, and no transaction is recorded for it.

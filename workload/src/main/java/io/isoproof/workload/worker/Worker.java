@@ -40,6 +40,7 @@ final class Worker {
   private final BooleanSupplier isCancelled;
   private final RandomGenerator random;
   private final Pacer pacer;
+  private final StartTimer startTimer;
   private final Supplier<TransactionMix> currentMix;
 
   /** The time until the workload's planned end. */
@@ -65,12 +66,14 @@ final class Worker {
       WorkerContext context,
       Session session,
       Supplier<TransactionMix> turnMix,
+      StartTimer startTimer,
       long originNanos,
       LongSupplier remainingMillis,
       BooleanSupplier isCancelled) {
     this.context = context;
     this.remainingMillis = remainingMillis;
     this.session = session;
+    this.startTimer = startTimer;
     this.isCancelled = isCancelled;
     WorkerParameters parameters = context.parameters;
     ClusterShare share = parameters.clusterShare();
@@ -131,13 +134,15 @@ final class Worker {
         () -> start.durationMillis() - Math.max(0, elapsedMillis.getAsLong());
     // A replacement process must learn the invocation counts before it chooses keys.
     context.log.awaitAllRecorded();
+    try (StartTimer timer = new StartTimer()) {
     SessionThreads.runSessions(
         context,
         context.parameters.workerCount(),
         isCancelled,
         session ->
-            new Worker(context, session, turnMix, originNanos, remainingMillis, isCancelled)
+            new Worker(context, session, turnMix, timer, originNanos, remainingMillis, isCancelled)
                 ::runTransactions);
+}
   }
 
   private void runTransactions() throws InterruptedException {
@@ -243,11 +248,12 @@ final class Worker {
   /** Returns false if the worker is cancelled before {@code deadlineNanos}. */
   private boolean waitUntil(long deadlineNanos) {
     while (!isCancelled.getAsBoolean()) {
-      long remainingNanos = deadlineNanos - System.nanoTime();
+      long nowNanos = System.nanoTime();
+      long remainingNanos = deadlineNanos - nowNanos;
       if (remainingNanos <= 0) {
         return true;
       }
-      LockSupport.parkNanos(Math.min(remainingNanos, MAX_PARK_NANOS));
+      startTimer.parkUntil(nowNanos + Math.min(remainingNanos, MAX_PARK_NANOS));
     }
     return false;
   }

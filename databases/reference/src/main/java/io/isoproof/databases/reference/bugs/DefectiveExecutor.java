@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the defect of a subclass, and the {@link LostUpdate} that can accompany it. Guarded, like
- * its subclasses, by the transaction engine's monitor.
+ * its subclasses, by the transaction engine's lock.
  */
 class DefectiveExecutor extends TransactionExecutor {
   private static final Logger LOGGER = LoggerFactory.getLogger(DefectiveExecutor.class);

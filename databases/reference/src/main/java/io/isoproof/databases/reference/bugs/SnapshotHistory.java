@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** The snapshots that recent transactions used. Guarded by the transaction engine's monitor. */
+/** The snapshots that recent transactions used. Guarded by the transaction engine's lock. */
 final class SnapshotHistory {
   private record Sample(long nanoTime, long snapshotIndex) {}
 

@@ -5,7 +5,7 @@ import java.util.SplittableRandom;
 /**
  * Decides when one defect fires. Each transaction sets the trigger with the configured probability,
  * and the next transaction that the defect can affect consumes it. Thus a rare defect is not spent
- * on transactions that it leaves unchanged. Guarded by the transaction engine's monitor.
+ * on transactions that it leaves unchanged. Guarded by the transaction engine's lock.
  */
 final class Trigger {
   private final SplittableRandom random = new SplittableRandom();

@@ -12,8 +12,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A step of a transaction for which a worker waits. Shared by the worker, the sender thread and the
- * event loop.
+ * A step of a transaction for which a worker waits. Shared by the worker, the sender and the
+ * dispatcher.
  */
 final class PendingTransaction {
   private enum State {
@@ -28,7 +28,6 @@ final class PendingTransaction {
   private final Transaction transaction;
   private final TransactionStep step;
   private final Duration timeout;
-  private final int readCount;
   private final Thread worker = Thread.currentThread();
   private final AtomicReference<State> state = new AtomicReference<>(State.QUEUED);
   private volatile @Nullable Result result;
@@ -39,7 +38,6 @@ final class PendingTransaction {
     this.step = step;
     this.transaction = transaction;
     this.timeout = timeout;
-    readCount = step.countReads();
     contactedNode = transaction.getNode();
   }
 
@@ -71,18 +69,19 @@ final class PendingTransaction {
     return result != null;
   }
 
-  /** Reads the result from {@code input}. The worker sees it after {@link #resumeWorker}. */
-  void readResult(ByteBuf input) {
-    TransactionStep.Result reply = TransactionCodec.readResult(input, step.isLast(), readCount);
+  /** Resumes the worker with the result that {@code input} has next. */
+  void deliverResult(ByteBuf input) {
+    TransactionStep.Result reply = TransactionCodec.readResult(input, step.isLast(), step.countReads());
     result =
         switch (reply.outcome()) {
           case SUCCESS -> new Result(null, reply);
           case WRITE_CONFLICT -> new Result(ErrorCode.WRITE_CONFLICT, null);
           case SNAPSHOT_UNAVAILABLE -> new Result(ErrorCode.SNAPSHOT_UNAVAILABLE, null);
         };
+    resumeWorker();
   }
 
-  void resumeWorker() {
+  private void resumeWorker() {
     if (state.get() != State.ABANDONED) {
       LockSupport.unpark(worker);
     }

@@ -14,10 +14,12 @@ final class ReferenceClient implements Client {
   private final TransactionSender sender;
   private final Duration timeout;
   private final Alarm alarm = new Alarm();
+  private boolean isClosed;
 
   ReferenceClient(TransactionSender sender, Duration timeout) {
     this.sender = sender;
     this.timeout = timeout;
+    sender.getActivity().addClient();
   }
 
   @Override
@@ -49,8 +51,14 @@ final class ReferenceClient implements Client {
       Transaction transaction, TransactionStep step, int startIndex, long deadlineNanos)
       throws StoreException, InterruptedException {
     PendingTransaction pending = new PendingTransaction(transaction, step, timeout);
-    sender.enqueueTransaction(pending);
-    TransactionStep.Result result = pending.awaitSuccess(alarm, deadlineNanos);
+    TransactionStep.Result result;
+    sender.getActivity().beginStep();
+    try {
+      sender.enqueueTransaction(pending);
+      result = pending.awaitSuccess(alarm, deadlineNanos);
+    } finally {
+      sender.getActivity().endStep();
+    }
     int listIndex = 0;
     for (int index = 0; index < step.operations().size(); index++) {
       if (step.operations().get(index) instanceof MicroOperation.Read read) {
@@ -81,5 +89,13 @@ final class ReferenceClient implements Client {
     return error instanceof StoreException failure
         ? failure.getCode().name()
         : Client.super.describeError(error);
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      sender.getActivity().removeClient();
+    }
   }
 }

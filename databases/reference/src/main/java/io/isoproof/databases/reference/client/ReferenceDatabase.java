@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.client;
 
+import java.util.OptionalInt;
 import io.isoproof.api.Client;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
@@ -18,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 
 /** One process's connections to the reference store, shared by all its workers. Thread-safe. */
 public final class ReferenceDatabase implements Database {
+  private static final int CLIENTS_PER_CARRIER_THREAD = 1_000;
   private static final long PRIMARY_TIMEOUT_MILLIS = 500;
 
   private final List<Node> nodes;
@@ -31,6 +33,15 @@ public final class ReferenceDatabase implements Database {
     token = new AccessToken(cluster);
     locator = new LeaderLocator(cluster, eventLoop);
     sender = new TransactionSender(locator);
+  }
+
+  /** Transactions are so cheap that moving them between processors would double their cost. */
+  @Override
+  public OptionalInt getCarrierThreadCount(int clientCount) {
+    return OptionalInt.of(
+        Math.min(
+            Math.ceilDiv(clientCount, CLIENTS_PER_CARRIER_THREAD),
+            Runtime.getRuntime().availableProcessors()));
   }
 
   /** Every transaction goes to the leader, whichever {@code node} the worker was assigned. */
@@ -60,8 +71,9 @@ public final class ReferenceDatabase implements Database {
   /** Waits for the first election, by committing an empty transaction. */
   @Override
   public void setUp() throws StoreException, InterruptedException {
-    new ReferenceClient(sender, Duration.ofSeconds(10))
-        .executeTransaction(new Transaction(List.of(), nodes.getFirst()));
+    try (ReferenceClient client = new ReferenceClient(sender, Duration.ofSeconds(10))) {
+      client.executeTransaction(new Transaction(List.of(), nodes.getFirst()));
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.client;
 
+import io.isoproof.databases.reference.protocol.LatencyLog;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
 import io.isoproof.databases.reference.protocol.Varints;
@@ -15,13 +16,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Sends the transactions of all workers to the leader, many to a request, on a thread of its own.
+ * Sends the transactions of all workers to the leader, many to a request, on a virtual thread.
  * Thread-safe.
  */
 final class TransactionSender implements AutoCloseable {
-  /** One reply resumes many workers. This delay puts their next transactions in one packet. */
-  private static final long LINGER_NANOS = 100_000;
-
   private static final int INITIAL_REQUEST_CAPACITY = 2 << 10;
   private static final int TARGET_REQUEST_LENGTH = 16 << 10;
 
@@ -30,11 +28,18 @@ final class TransactionSender implements AutoCloseable {
 
   private final LeaderLocator locator;
   private final BlockingQueue<PendingTransaction> queue = new LinkedTransferQueue<>();
+  private final ClientActivity activity = new ClientActivity();
+  private final ResultDispatcher dispatcher = new ResultDispatcher();
+  private final LatencyLog roundTrips = new LatencyLog("Round trips of requests");
   private final Thread thread;
 
   TransactionSender(LeaderLocator locator) {
     this.locator = locator;
-    thread = Thread.ofPlatform().daemon().name("reference-sender").start(this::sendRequests);
+    thread = Thread.ofVirtual().name("reference-sender").start(this::sendRequests);
+  }
+
+  ClientActivity getActivity() {
+    return activity;
   }
 
   void enqueueTransaction(PendingTransaction transaction) {
@@ -44,6 +49,7 @@ final class TransactionSender implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+    dispatcher.close();
   }
 
   private void sendRequests() {
@@ -53,7 +59,7 @@ final class TransactionSender implements AutoCloseable {
       while (true) {
         PendingTransaction first = queue.take();
         long dueTime = intervalStartTime + chooseIntervalNanos(interval, first.getTimeout());
-        Thread.sleep(Duration.ofNanos(Math.max(LINGER_NANOS, dueTime - System.nanoTime())));
+        delayRequest(dueTime - System.nanoTime(), first.getTimeout());
         NodeConnection leader = locator.awaitLeader();
         CountDownLatch replied = sendRequest(leader, first);
         interval = leader.getRequestInterval();
@@ -66,6 +72,18 @@ final class TransactionSender implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Only the size of requests depends on the scheduler.
+  private void delayRequest(long pacingNanos, Duration timeout) throws InterruptedException {
+    if (pacingNanos > 0) {
+      Thread.sleep(Duration.ofNanos(pacingNanos));
+      return;
+    }
+    activity.awaitBusyClients(
+        Math.min(activity.computeMaxDelayNanos(), (long) (timeout.toNanos() * MAX_DELAY_FRACTION)));
+    // Lets the runnable workers add their transactions to the same request.
+    Thread.yield();
   }
 
   /** The jitter spreads the requests of processes that found a new leader at the same time. */
@@ -88,19 +106,21 @@ final class TransactionSender implements AutoCloseable {
       next = body.readableBytes() < TARGET_REQUEST_LENGTH ? queue.poll() : null;
     }
     CountDownLatch replied = new CountDownLatch(1);
+    long sendNanos = System.nanoTime();
     var _ =
         leader
             .sendRequest(
                 Frames.EXECUTE,
                 body,
                 reply -> handleReply(leader, transactions, reply),
-                results -> deliverEarlyResults(transactions, results))
+                results -> dispatcher.dispatchEarlyResults(transactions, results))
             .whenComplete(
                 (_, error) -> {
                   if (error != null) {
-                    transactions.forEach(
-                        transaction -> transaction.reportError(ErrorCode.CONNECTION_LOST));
-                  }
+dispatcher.dispatchError(transactions, ErrorCode.CONNECTION_LOST);
+                  } else {
+ roundTrips.addSample(sendNanos);
+}
                   replied.countDown();
                 });
     return replied;
@@ -109,7 +129,7 @@ final class TransactionSender implements AutoCloseable {
   private byte handleReply(
       NodeConnection leader, List<PendingTransaction> transactions, NodeConnection.Reply reply) {
     switch (reply.result()) {
-      case Frames.OK -> deliverResults(transactions, reply.body());
+      case Frames.OK -> dispatcher.dispatchResults(transactions, reply.body());
       case Frames.NOT_LEADER -> {
         // The only retry: this node states that it executed none of the transactions.
         locator.invalidateLeader(leader);
@@ -119,30 +139,8 @@ final class TransactionSender implements AutoCloseable {
           }
         }
       }
-      default ->
-          transactions.forEach(transaction -> transaction.reportError(ErrorCode.LEADERSHIP_LOST));
+      default -> dispatcher.dispatchError(transactions, ErrorCode.LEADERSHIP_LOST);
     }
     return reply.result();
-  }
-
-  /** Resumes the workers together, because a carrier thread sleeps between slower wake-ups. */
-  private static void deliverResults(List<PendingTransaction> transactions, ByteBuf results) {
-    List<PendingTransaction> answered = new ArrayList<>(transactions.size());
-    for (PendingTransaction transaction : transactions) {
-      if (!transaction.hasResult()) {
-        transaction.readResult(results);
-        answered.add(transaction);
-      }
-    }
-    answered.forEach(PendingTransaction::resumeWorker);
-  }
-
-  private static void deliverEarlyResults(List<PendingTransaction> transactions, ByteBuf results) {
-    List<PendingTransaction> answered = new ArrayList<>();
-    while (results.isReadable()) {
-      answered.add(transactions.get(Varints.readInt(results)));
-      answered.getLast().readResult(results);
-    }
-    answered.forEach(PendingTransaction::resumeWorker);
   }
 }

@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.replication;
 
+import io.isoproof.databases.reference.protocol.LatencyLog;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.databases.reference.peer.BoundsFile;
@@ -51,6 +52,7 @@ public final class Replica {
   private final RaftGroupId groupId;
   private final DivisionInfo raftState;
   private final RaftClientAsynchronousProtocol raftLog;
+  private final LatencyLog entryLatency = new LatencyLog("Replication of log entries");
   private final ClientId clientId = ClientId.randomId();
 
   /**
@@ -173,6 +175,7 @@ public final class Replica {
   }
 
   private void submitBatch(CommitBatch batch) {
+    long submitNanos = System.nanoTime();
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -190,7 +193,9 @@ public final class Replica {
                   (reply, error) -> {
                     if (error != null || !reply.isSuccess()) {
                       engine.abandonBatch(batch);
-                    }
+                    } else {
+ entryLatency.addSample(submitNanos);
+}
                   });
     } catch (IOException e) {
       engine.abandonBatch(batch);

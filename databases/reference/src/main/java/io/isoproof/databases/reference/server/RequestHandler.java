@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.server;
 
+import io.isoproof.databases.reference.protocol.LatencyLog;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.databases.reference.protocol.AccessToken;
@@ -19,10 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves one client connection. Owned by the client port's event loop. */
+/** Serves one client connection. Owned by its channel's event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestHandler.class);
+  private static final LatencyLog REQUEST_LATENCY = new LatencyLog("Requests in the leader");
 
   private final String runId;
   private final List<Node> nodes;
@@ -136,6 +138,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
       channel.writeAndFlush(Frames.createFrame(channel, requestId, Frames.NOT_LEADER));
       return;
     }
+    long arrivalNanos = System.nanoTime();
     ByteBuf reply = Frames.createFrame(channel, requestId, Frames.OK);
     try {
       engine
@@ -147,7 +150,10 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
                   reply.clear().writeLong(requestId).writeByte(Frames.COMMIT_UNKNOWN);
                 }
                 // A direct write could overtake early results that another thread has queued.
-                channel.eventLoop().execute(() -> channel.writeAndFlush(reply));
+                channel.eventLoop().execute(() -> {
+channel.writeAndFlush(reply);
+REQUEST_LATENCY.addSample(arrivalNanos);
+});
               });
     } catch (RuntimeException e) {
       reply.release();

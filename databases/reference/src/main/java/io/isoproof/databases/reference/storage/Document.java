@@ -37,10 +37,15 @@ final class Document {
     versions[2 * versionCount + 1] = length;
     versionCount++;
     lastCommitIndex = commitIndex;
-    if (length + Varints.MAX_LENGTH > elements.length) {
+    if (length + Varints.MAX_LENGTH >= elements.length) {
       elements = Arrays.copyOf(elements, 2 * elements.length);
     }
     length = Varints.writeLong(elements, length, value);
+  }
+
+  /** Reads what a read or an append accesses. The result only keeps the compiler from omitting it. */
+  long touchMemory() {
+    return elements[0] + elements[length] + versions[Math.max(0, 2 * versionCount - 1)];
   }
 
   long getFirstCommitIndex() {

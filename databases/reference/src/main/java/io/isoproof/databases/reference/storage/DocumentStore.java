@@ -1,5 +1,6 @@
 package io.isoproof.databases.reference.storage;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import io.isoproof.api.IndexTable;
 import io.isoproof.databases.reference.protocol.EncodedLists;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -13,7 +14,7 @@ import java.util.Map;
 
 /**
  * The committed state of a node. Recently modified documents are in memory with their versions; all
- * others are read from the last checkpoint. Guarded by the transaction engine's monitor.
+ * others are read from the last checkpoint. Guarded by the transaction engine's lock.
  */
 public final class DocumentStore {
   private static final int MAX_APPENDS_PER_CHECKPOINT = 500_000;
@@ -31,6 +32,10 @@ public final class DocumentStore {
   private LogPosition appliedPosition;
   private long oldestSnapshotIndex;
   private long appendsSinceCheckpoint;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from omitting loads.
+  private long warmingSink;
+
   private PrefetchedDocuments prefetched = PrefetchedDocuments.NONE;
 
   public DocumentStore(CheckpointStore checkpoints) {
@@ -66,6 +71,22 @@ public final class DocumentStore {
     return cachedPages
         .computeIfAbsent(DocumentPage.findPageNumber(key), checkpoints::readPage)
         .getElements(key);
+  }
+
+  /**
+   * Brings the documents of {@code keys} into the processor's cache. These loads are independent
+   * and overlap, whereas each transaction would wait for its own (journal/transaction-cost.md).
+   */
+  public void warmDocuments(LongList keys) {
+    Document[] documents = new Document[keys.size()];
+    for (int index = 0; index < documents.length; index++) {
+      documents[index] = recentDocuments.get(keys.getLong(index));
+    }
+    long sum = 0;
+    for (Document document : documents) {
+      sum += document == null ? 0 : document.touchMemory();
+    }
+    warmingSink = sum;
   }
 
   /** Like {@link #readVersion}, from the secondary index alone. */

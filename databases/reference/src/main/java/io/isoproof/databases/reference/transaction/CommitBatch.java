@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The transactions that commit in one log entry. The entry is a sequence of varints: the term in
  * which they executed, the batch ID, then the key and value of each append. Guarded by the {@link
- * TransactionEngine}'s monitor until it is taken for replication, and unchanged afterwards.
+ * TransactionEngine}'s lock until it is taken for replication, and unchanged afterwards.
  */
 public final class CommitBatch {
   private static final int TARGET_ENTRY_LENGTH = 1 << 20;

@@ -1,5 +1,7 @@
 package io.isoproof.databases.reference.transaction;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Condition;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.protocol.EncodedLists;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
@@ -38,15 +40,23 @@ import org.jspecify.annotations.Nullable;
  * the time of the reads. Read-only transactions therefore wait for an entry too, except under
  * {@link ReadConcern#LOCAL}.
  *
- * <p>Thread-safe. The client event loop, the batch submitter and the Ratis apply thread share this
- * object's monitor.
+ * <p>Thread-safe. The client event loop, the batch submitter and the Ratis apply thread share one
+ * lock.
  */
 public final class TransactionEngine {
-  private static final int MAX_REPLICATING_BATCHES = 8;
+  /** More entries in flight only queue, and each costs every node a sync. */
+  private static final int MAX_REPLICATING_BATCHES = 3;
 
-  /** Transactions of this size read the disk in parallel, before they take the monitor. */
+  /** Transactions of this size read the disk in parallel, before they take the lock. */
   private static final int BULK_OPERATION_COUNT = 64;
 
+  /** The documents of this many appends fit in the processor's first cache. */
+  private static final int APPENDS_PER_CHUNK = 64;
+
+  /** Fair, because a busy event loop would otherwise starve the thread that applies entries. */
+  private final ReentrantLock lock = new ReentrantLock(true);
+
+  private final Condition batchesChanged = lock.newCondition();
   private final DocumentStore documents;
   private final TransactionExecutor executor;
   private final ReadConcern readConcern;
@@ -72,6 +82,7 @@ public final class TransactionEngine {
   public CompletableFuture<Void> executeTransactions(
       long leaderTerm, ByteBuf input, ByteBuf output, Consumer<ByteBuf> earlyResultListener) {
     List<TransactionRequest> transactions = new ArrayList<>();
+    LongList keys = new LongArrayList(input.readableBytes() / Long.BYTES);
     LongList bulkKeys = new LongArrayList();
     while (input.isReadable()) {
       TransactionStep step = TransactionCodec.readStep(input);
@@ -80,30 +91,38 @@ public final class TransactionEngine {
         step.operations().stream()
             .filter(MicroOperation.Read.class::isInstance)
             .forEach(read -> bulkKeys.add(read.key()));
+      } else {
+        for (MicroOperation operation : step.operations()) {
+          keys.add(operation.key());
+        }
       }
     }
     if (bulkKeys.isEmpty()) {
       return executeInOpenBatch(
-          leaderTerm, transactions, PrefetchedDocuments.NONE, output, earlyResultListener);
+          leaderTerm, transactions, keys, PrefetchedDocuments.NONE, output, earlyResultListener);
     }
     return CompletableFuture.supplyAsync(() -> documents.prefetchDocuments(bulkKeys.toLongArray()))
         .thenCompose(
             prefetched ->
                 executeInOpenBatch(
-                    leaderTerm, transactions, prefetched, output, earlyResultListener));
+                    leaderTerm, transactions, keys, prefetched, output, earlyResultListener));
   }
 
-  private synchronized CompletableFuture<Void> executeInOpenBatch(
+  private CompletableFuture<Void> executeInOpenBatch(
       long leaderTerm,
       List<TransactionRequest> transactions,
+      LongList keys,
       PrefetchedDocuments prefetched,
       ByteBuf output,
       Consumer<ByteBuf> earlyResultListener) {
+    lock.lock();
+    try {
     if (leaderTerm != documents.getAppliedPosition().term()) {
       return CompletableFuture.failedFuture(
           new IOException("Term " + leaderTerm + " is not the applied term"));
     }
     documents.usePrefetched(prefetched);
+    documents.warmDocuments(keys);
     CommitBatch batch = getOpenBatch();
     ByteBuf earlyResults = Unpooled.buffer();
     for (int index = 0; index < transactions.size(); index++) {
@@ -123,6 +142,9 @@ public final class TransactionEngine {
       earlyResultListener.accept(earlyResults);
     }
     return executor.scheduleReply(transactions, batch.getCommit());
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
@@ -153,18 +175,28 @@ public final class TransactionEngine {
     }
   }
 
-  private synchronized Int2ObjectMap<ByteBuffer> findRecentVersions(long[] keys) {
+  private Int2ObjectMap<ByteBuffer> findRecentVersions(long[] keys) {
+    lock.lock();
+    try {
     return documents.findRecentVersions(keys);
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Blocks until a batch can be replicated, and closes it to further transactions. */
-  public synchronized CommitBatch takeBatch() throws InterruptedException {
+  public CommitBatch takeBatch() throws InterruptedException {
+    lock.lock();
+    try {
     while (openBatches.isEmpty() || replicatingBatches.size() >= MAX_REPLICATING_BATCHES) {
-      wait();
+      batchesChanged.await();
     }
     CommitBatch batch = openBatches.removeFirst();
     replicatingBatches.put(batch.getId(), batch);
     return batch;
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Returns the minimum time between two calls of {@link #takeBatch}. */
@@ -176,16 +208,23 @@ public final class TransactionEngine {
    * Abandons a batch that the log rejected, or whose leader stepped down. Releasing its keys is
    * safe, because either the batch is not in the log or no later batch of its term can be.
    */
-  public synchronized void abandonBatch(CommitBatch batch) {
+  public void abandonBatch(CommitBatch batch) {
+    lock.lock();
+    try {
     releaseBatch(batch);
     batch
         .getCommit()
         .completeExceptionally(
             new IOException("The outcome of batch " + batch.getId() + " is unknown"));
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Applies the committed {@code entry}, which a {@link CommitBatch} of any node produced. */
-  public synchronized void applyEntry(LogPosition position, ByteBuffer entry) {
+  public void applyEntry(LogPosition position, ByteBuffer entry) {
+    lock.lock();
+    try {
     advancePosition(position);
     ByteBuf input = Unpooled.wrappedBuffer(entry);
     if (Varints.readLong(input) != position.term()) {
@@ -194,41 +233,68 @@ public final class TransactionEngine {
     // A term has one leader, so a batch of this term with the same ID is the same batch.
     CommitBatch batch = replicatingBatches.get(Varints.readLong(input));
     if (batch != null) {
-      // The replies leave first. The monitor delays later transactions until the appends are
+      // The replies leave first. The lock delays later transactions until the appends are
       // visible.
       batch.getCommit().complete(null);
       releaseBatch(batch);
     }
+    LongList keys = new LongArrayList(APPENDS_PER_CHUNK);
+    long[] values = new long[APPENDS_PER_CHUNK];
     while (input.isReadable()) {
-      documents.appendElement(Varints.readLong(input), Varints.readLong(input));
+      for (keys.clear(); keys.size() < values.length && input.isReadable(); ) {
+        keys.add(Varints.readLong(input));
+        values[keys.size() - 1] = Varints.readLong(input);
+      }
+      documents.warmDocuments(keys);
+      for (int index = 0; index < keys.size(); index++) {
+        documents.appendElement(keys.getLong(index), values[index]);
+      }
+    }
+    } finally {
+      lock.unlock();
     }
   }
 
   /** Records that the log is applied up to {@code position}. */
-  public synchronized void advancePosition(LogPosition position) {
+  public void advancePosition(LogPosition position) {
+    lock.lock();
+    try {
     if (position.term() != documents.getAppliedPosition().term()) {
       abandonAllBatches();
     }
     documents.setAppliedPosition(position);
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
    * Returns the next checkpoint if one is due, which is after {@code maxEntryCount} entries at the
    * latest.
    */
-  public synchronized @Nullable Checkpoint pollCheckpoint(int maxEntryCount) {
+  public @Nullable Checkpoint pollCheckpoint(int maxEntryCount) {
+    lock.lock();
+    try {
     return documents.isCheckpointDue(maxEntryCount) ? documents.prepareCheckpoint() : null;
+    } finally {
+      lock.unlock();
+    }
   }
 
-  public synchronized void resetToCheckpoint() {
+  public void resetToCheckpoint() {
+    lock.lock();
+    try {
     abandonAllBatches();
     documents.resetToCheckpoint();
+    } finally {
+      lock.unlock();
+    }
   }
 
   private CommitBatch getOpenBatch() {
     if (openBatches.isEmpty() || openBatches.getLast().isFull()) {
       openBatches.addLast(new CommitBatch(documents.getAppliedPosition().term(), ++lastBatchId));
-      notifyAll();
+      batchesChanged.signalAll();
     }
     return openBatches.getLast();
   }
@@ -242,6 +308,6 @@ public final class TransactionEngine {
   private void releaseBatch(CommitBatch batch) {
     replicatingBatches.remove(batch.getId());
     batch.getTransactions().forEach(executor::releaseKeys);
-    notifyAll();
+    batchesChanged.signalAll();
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * the first committer wins.
  *
  * <p>The protected methods are the steps that deliberate defects override. Guarded by the {@link
- * TransactionEngine}'s monitor.
+ * TransactionEngine}'s lock.
  */
 public class TransactionExecutor {
   /** On one core, replicating 1,000 entries a second leaves too little CPU time for clients. */
