@@ -248,7 +248,7 @@ final class RunFixture {
         recorders,
         List.of(
             new MetricsSample.RoleUsage(
-                TargetRole.WORKER, 2, second / 100.0, 0.1, second * 1_000_000L, 1, 0.5)),
+                TargetRole.WORKER, 2, second / 100.0, 0.1, second * 1_000_000L, 1, 0.5, false)),
         List.of(new MetricsSample.ClusterProgress(30_000, 1)));
   }
 

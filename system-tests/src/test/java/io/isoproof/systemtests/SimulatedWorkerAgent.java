@@ -163,7 +163,7 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               false,
               0,
               0L,
-              null);
+              null, WorkerStatus.Saturation.NONE);
       sendRequest(
           connection,
           new CoordinatorRequest.Report(

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordedBatchCount this stream's batches that a majority has acknowledged
  * @param driverLoadMillis how long the plugin's {@code loadDriver} took, or null until it returns
  * @param pendingTaskId the task that runs or is about to, unless it is cancelled; or null
+ * @param saturation what has limited the workload's workers since the previous line
  */
 public record WorkerStatus(
     int streamId,
@@ -43,13 +44,23 @@ public record WorkerStatus(
     boolean hasReceivedRequest,
     long recordedBatchCount,
     @Nullable Long driverLoadMillis,
-    @Nullable Long pendingTaskId) {
+    @Nullable Long pendingTaskId,
+    Saturation saturation) {
   public boolean hasCompletedTask(long taskId) {
     return lastResult != null && lastResult.taskId() == taskId;
   }
 
   public long countTransactions() {
     return okCount + failCount + indeterminateCount;
+  }
+
+  /** A part of the harness for which the workers wait. */
+  public enum Saturation {
+    NONE,
+    /** The workers spend a quarter of their time waiting for acknowledgements. */
+    RECORDERS,
+    /** The workers nearly always wait for a carrier thread, or that thread for a processor. */
+    CARRIER_THREADS
   }
 
   /** What the process is doing. */

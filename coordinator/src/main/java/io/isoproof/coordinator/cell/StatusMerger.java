@@ -217,6 +217,7 @@ final class StatusMerger {
         Math.max(first.maxCpuCores(), second.maxCpuCores()),
         first.residentBytes() + second.residentBytes(),
         Math.max(first.maxResidentBytes(), second.maxResidentBytes()),
-        Math.max(first.maxMachineUtilization(), second.maxMachineUtilization()));
+        Math.max(first.maxMachineUtilization(), second.maxMachineUtilization()),
+ first.saturated() || second.saturated());
   }
 }

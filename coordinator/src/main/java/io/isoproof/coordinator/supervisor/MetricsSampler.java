@@ -82,7 +82,7 @@ public final class MetricsSampler {
             workload.takeTransactionLatency(),
             workload.takeRecordingLatency(),
             recorders.listHealth(),
-            resourceUsage.summarizeRoles(),
+            resourceUsage.summarizeRoles(workload.findSaturatedRoles()),
             List.of());
     lastSample = sample;
     lastSampleMillis = endMillis;

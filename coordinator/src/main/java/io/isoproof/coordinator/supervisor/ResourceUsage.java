@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.supervisor;
 
+import java.util.Set;
 import io.isoproof.agent.os.CpuTimes;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
@@ -20,6 +21,8 @@ final class ResourceUsage {
   private static final long MIN_INTERVAL_MILLIS = 2_500;
 
   private static final long EXPIRY_MILLIS = 3 * MIN_INTERVAL_MILLIS;
+
+  private static final double SATURATED_UTILIZATION = 0.95;
 
   /** No agent can have this name. */
   private static final String COORDINATOR_MACHINE = "";
@@ -64,7 +67,8 @@ final class ResourceUsage {
     }
   }
 
-  List<MetricsSample.RoleUsage> summarizeRoles() {
+  /** {@code saturatedRoles} are those for which the workers wait. */
+  List<MetricsSample.RoleUsage> summarizeRoles(Set<TargetRole> saturatedRoles) {
     CoordinatorHost.Usage coordinator = context.host().measureUsage();
     addMachineReading(COORDINATOR_MACHINE, coordinator.machineCpuTimes());
     addReading(
@@ -78,7 +82,7 @@ final class ResourceUsage {
         .collect(Collectors.groupingBy(Reading::role, TreeMap::new, Collectors.toList()))
         .values()
         .stream()
-        .map(this::summarizeRole)
+        .map(roleReadings -> summarizeRole(roleReadings, saturatedRoles))
         .toList();
   }
 
@@ -111,18 +115,22 @@ final class ResourceUsage {
     return machine == null ? 0 : machine.utilization();
   }
 
-  private MetricsSample.RoleUsage summarizeRole(List<Reading> roleReadings) {
+  private MetricsSample.RoleUsage summarizeRole(List<Reading> roleReadings, Set<TargetRole> saturatedRoles) {
+    TargetRole role = roleReadings.getFirst().role();
+    double machineUtilization =
+        roleReadings.stream().mapToDouble(this::getMachineUtilization).max().orElseThrow();
     var cpu = roleReadings.stream().mapToDouble(Reading::cpuCores).summaryStatistics();
     var memory = roleReadings.stream().mapToLong(Reading::residentBytes).summaryStatistics();
     return new MetricsSample.RoleUsage(
-        roleReadings.getFirst().role(),
+        role,
         roleReadings.size(),
         roundToThousandths(cpu.getSum()),
         roundToThousandths(cpu.getMax()),
         memory.getSum(),
         memory.getMax(),
-        roundToThousandths(
-            roleReadings.stream().mapToDouble(this::getMachineUtilization).max().orElseThrow()));
+        roundToThousandths(machineUtilization),
+        saturatedRoles.contains(role)
+            || (role == TargetRole.DATABASE && machineUtilization >= SATURATED_UTILIZATION));
   }
 
   private static double roundToThousandths(double value) {

@@ -1,5 +1,9 @@
 package io.isoproof.coordinator.supervisor;
 
+import io.isoproof.workload.WorkerStatus.Saturation;
+import java.util.EnumSet;
+import java.util.Set;
+import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
@@ -37,7 +41,7 @@ final class WorkloadMetrics {
     }
   }
 
-  private record Increment(long arrivalMillis, Counts counts) {}
+  private record Increment(long arrivalMillis, Counts counts, Saturation saturation) {}
 
   private final Deque<Increment> recentIncrements = new ArrayDeque<>();
   private final Map<Integer, Counts> countsByStream = new HashMap<>();
@@ -78,7 +82,7 @@ final class WorkloadMetrics {
       return; // The agent resent a report.
     }
     countsByStream.put(status.streamId(), counts);
-    recentIncrements.add(new Increment(nowMillis, counts.addScaled(previous, -1)));
+    recentIncrements.add(new Increment(nowMillis, counts.addScaled(previous, -1), status.saturation()));
     transactionLatencies.addHistogram(status.transactionLatencies());
     recordingLatencies.addHistogram(status.recordingLatencies());
     if (status.lastError() != null) {
@@ -115,6 +119,26 @@ final class WorkloadMetrics {
     Counts difference = total.addScaled(sampledTotal, -1);
     sampledTotal = total;
     return difference;
+  }
+
+  /**
+   * Returns the roles that limit at least half of the worker processes. Call it after {@link
+   * #takeCounts}, which discards the statuses that are older than one period.
+   */
+  Set<TargetRole> findSaturatedRoles() {
+    Set<TargetRole> roles = EnumSet.noneOf(TargetRole.class);
+    if (isReportedByHalf(Saturation.RECORDERS)) {
+      roles.add(TargetRole.RECORDER);
+    }
+    if (isReportedByHalf(Saturation.CARRIER_THREADS)) {
+      roles.add(TargetRole.WORKER);
+    }
+    return roles;
+  }
+
+  private boolean isReportedByHalf(Saturation saturation) {
+    long count = recentIncrements.stream().filter(each -> each.saturation() == saturation).count();
+    return count > 0 && 2 * count >= recentIncrements.size();
   }
 
   MetricsSample.Latency takeTransactionLatency() {

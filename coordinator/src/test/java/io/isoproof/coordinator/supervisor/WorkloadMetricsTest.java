@@ -1,5 +1,7 @@
 package io.isoproof.coordinator.supervisor;
 
+import io.isoproof.workload.WorkerStatus.Saturation;
+import io.isoproof.run.schedule.TargetRole;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.log.MetricsSample;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class WorkloadMetricsTest {
   private final WorkloadMetrics metrics = new WorkloadMetrics();
+  private Saturation saturation = Saturation.NONE;
 
   private void addStatus(long okCount, long nowMillis, long... latenciesMicros) {
     Histogram latencies = new Histogram(Histograms.SIGNIFICANT_DIGITS);
@@ -39,7 +42,7 @@ class WorkloadMetricsTest {
             true,
             1,
             0L,
-            null),
+            null, saturation),
         nowMillis);
   }
 
@@ -62,6 +65,21 @@ class WorkloadMetricsTest {
     }
     assertThat(metrics.takeCounts(3_000).okCount()).isZero();
     assertThat(metrics.takeTransactionLatency()).isEqualTo(MetricsSample.Latency.UNMEASURED);
+  }
+
+  @Test
+  void namesTheRoleThatLimitsHalfOfTheRecentStatuses() {
+    addStatus(100, 100);
+    addStatus(200, 200);
+    saturation = Saturation.RECORDERS;
+    addStatus(300, 900);
+
+    metrics.takeCounts(1_000);
+    assertThat(metrics.findSaturatedRoles()).isEmpty();
+    metrics.takeCounts(1_150);
+    assertThat(metrics.findSaturatedRoles()).containsExactly(TargetRole.RECORDER);
+    metrics.takeCounts(2_000);
+    assertThat(metrics.findSaturatedRoles()).isEmpty();
   }
 
   @Test

@@ -69,6 +69,8 @@ public record MetricsSample(
    * @param residentBytes the sum over the processes; {@code maxResidentBytes} is the largest share
    * @param maxMachineUtilization the busy fraction of the busiest machine that runs the role, with
    *     all its processes and its kernel
+   * @param saturated whether the workers wait for the recorders or for their own carrier threads,
+   *     or whether a machine of the database has no idle time
    */
   public record RoleUsage(
       TargetRole role,
@@ -77,7 +79,8 @@ public record MetricsSample(
       double maxCpuCores,
       long residentBytes,
       long maxResidentBytes,
-      double maxMachineUtilization) {}
+      double maxMachineUtilization,
+ boolean saturated) {}
 
   public long countTransactions() {
     return okCount + failCount + indeterminateCount;

@@ -187,6 +187,14 @@ public record RunStatus(
       if (activeCount < sample.recorders().size()) {
         line.add("%d of %d recorders active".formatted(activeCount, sample.recorders().size()));
       }
+      List<String> saturatedRoles =
+          sample.roles().stream()
+              .filter(MetricsSample.RoleUsage::saturated)
+              .map(usage -> usage.role().toString())
+              .toList();
+      if (phase == RunPhase.RUNNING && !saturatedRoles.isEmpty()) {
+        line.add("saturated: " + String.join(", ", saturatedRoles));
+      }
     }
     cells.stream()
         .filter(cell -> cell.phase() == RunPhase.FINISHED || !cell.reachable())

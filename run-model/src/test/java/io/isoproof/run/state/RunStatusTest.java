@@ -1,5 +1,7 @@
 package io.isoproof.run.state;
 
+import io.isoproof.run.schedule.TargetRole;
+import io.isoproof.run.log.MetricsSample.RoleUsage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.log.MetricsSample;
@@ -12,6 +14,11 @@ import org.junit.jupiter.api.Test;
 class RunStatusTest {
   private static RunStatus createStatus(
       long okCount, Latency latency, RecorderHealth... recorders) {
+    return createStatus(okCount, latency, List.of(recorders), List.of());
+  }
+
+  private static RunStatus createStatus(
+      long okCount, Latency latency, List<RecorderHealth> recorders, List<RoleUsage> roles) {
     MetricsSample sample =
         new MetricsSample(
             0,
@@ -23,8 +30,8 @@ class RunStatusTest {
             900,
             latency,
             latency,
-            List.of(recorders),
-            List.of(),
+            recorders,
+            roles,
             List.of());
     return new RunStatus(
         "run", RunPhase.RUNNING, 1, 5_000, 30_000, 1, sample, null, List.of(), List.of(), null);
@@ -34,6 +41,17 @@ class RunStatusTest {
   void progressShowsRateAndLatency() {
     assertThat(createStatus(200, new Latency(1_500, 2_000, 8_000, 9_000)).formatProgress())
         .isEqualTo("5/30 s | 200 txn/s, 100% ok | p50 1.5 ms, p99 8.0 ms | 900 recorded");
+  }
+
+  @Test
+  void progressNamesTheSaturatedRoles() {
+    List<RoleUsage> roles =
+        List.of(
+            new RoleUsage(TargetRole.DATABASE, 3, 1, 1, 1, 1, 0.5, false),
+            new RoleUsage(TargetRole.RECORDER, 3, 1, 1, 1, 1, 0.5, true));
+
+    assertThat(createStatus(200, Latency.UNMEASURED, List.of(), roles).formatProgress())
+        .endsWith("900 recorded | saturated: recorder");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.isoproof.workload.worker;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Query;
 import io.isoproof.history.ClockSample;
@@ -67,6 +68,7 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
   private final Queue<Runnable> pendingEvents = new ConcurrentLinkedQueue<>();
 
   private final AtomicBoolean flushRequested = new AtomicBoolean();
+  private final AtomicInteger waitingCount = new AtomicInteger();
 
   /** The open batch's invocations of the workload. */
   private final LongArrayList countByKeySpace = new LongArrayList();
@@ -199,6 +201,23 @@ final class OperationLog implements StreamWriter.Listener, AutoCloseable {
 
   /** Blocks until a majority of recorders has {@code invocation}. */
   void awaitRecorded(Invocation invocation) throws InterruptedException {
+    CountDownLatch recorded = invocation.recorded;
+    if (recorded == null || recorded.getCount() > 0) {
+      waitingCount.incrementAndGet();
+      try {
+        awaitBatch(invocation);
+      } finally {
+        waitingCount.decrementAndGet();
+      }
+    }
+  }
+
+  /** Returns the number of threads that wait in {@link #awaitRecorded}. */
+  int getWaitingCount() {
+    return waitingCount.get();
+  }
+
+  private void awaitBatch(Invocation invocation) throws InterruptedException {
     boolean waitsForTimer = requestedIntervalNanos > 0 && invocation.sweepKind == SweepKind.NONE;
     if (!invocation.isSent() && !waitsForTimer) {
       // Lets the other runnable workers add their invocations to the same batch.

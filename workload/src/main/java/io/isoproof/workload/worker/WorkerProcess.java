@@ -42,6 +42,7 @@ public final class WorkerProcess implements AutoCloseable {
   private final TaskQueue tasks = new TaskQueue();
   private final Consumer<WorkerStatus> statusListener;
   private final WorkerContext context;
+  private final SaturationMonitor saturationMonitor;
   private final int majoritySize;
   private @Nullable Long driverLoadMillis;
   private boolean hasReportedStatus;
@@ -56,6 +57,7 @@ public final class WorkerProcess implements AutoCloseable {
     this.statusListener = statusListener;
     majoritySize = Quorums.getMajoritySize(configuration.recorders().addresses().size());
     WorkerParameters parameters = configuration.parameters();
+    saturationMonitor = new SaturationMonitor(parameters.workerCount());
     StampClock clock = new StampClock(parameters.clockFault());
     Duration flushInterval =
         FlushPolicy.computeInterval(
@@ -206,7 +208,14 @@ public final class WorkerProcess implements AutoCloseable {
             .name("marker")
             .daemon()
             .start(() -> commitMarker(start.markerKey(), isCancelled));
-    Worker.runWorkers(context, start, isCancelled);
+    Thread samplingThread = saturationMonitor.startSampling(context.log::getWaitingCount);
+    try (var _ =
+        new CarrierThreads(
+            context.database.getCarrierThreadCount(context.parameters.workerCount()))) {
+      Worker.runWorkers(context, start, isCancelled);
+    } finally {
+      samplingThread.interrupt();
+    }
     markerThread.join();
   }
 
@@ -265,7 +274,8 @@ public final class WorkerProcess implements AutoCloseable {
             hasReceivedRequest,
             context.log.getRecordedBatchCount(),
             driverLoadMillis,
-            tasks.findPendingTaskId());
+            tasks.findPendingTaskId(),
+ saturationMonitor.takeSaturation());
     hasReportedStatus = true;
     statusListener.accept(status);
   }
