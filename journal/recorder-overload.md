@@ -52,6 +52,22 @@ Afterwards three pinned runs at 450,000 stalled for 180, 216 and 229 ms, and had
 
 **Limit:** if the majority comes to need a recorder that has been too slow for the load, writers wait until it has caught up: 3.6 to 4.8 s in the simulation. **Wrong guess:** that writers should then retain their batches for longer. Together with the second change, that stalled them for up to 7.4 s, probably because a peer's segments need no compaction.
 
+### The long stall
+
+Five equal recorders did not reproduce it: at 450,000 a second, with two killed and restarted, the rate flattened to 429,000 and the longest stall was 0.8 s. Busy loops on one recorder's core slowed the benchmark's client instead. The simulation did, with two fast recorders destroyed while a third ran at a half or a quarter of the needed speed, in 20 combinations:
+
+| Change | Longest stall, s | Logs of the slow recorder | Other effect |
+|---|---|---|---|
+| None | 4.2 to 7.0 | Up to 21 | |
+| Writers retain batches for 1 s instead of 5 | 1.0 to 8.1; once no progress for 6 s more | Up to 30 | |
+| For 2 s, and credit for each compacted log above the limit | 1.3 to 2.8 | Up to 130, and growing | |
+| For 2 s, and a full backlog pauses every writer | 1.3 to 3.0 | Up to 18 | A replacement stayed behind for 10 s longer, because its source's segments were older than that |
+| **That pause, and 1.5 s only for a recorder that asks for pauses** | 1.2 to 2.0 at half speed, 2.2 to 3.7 at a quarter | Up to 17 | |
+
+There were two causes. A slow recorder worked through 5 s of batches at its own speed before it turned to segments. And a writer that had no debt could still deliver a batch to a full recorder, after which the peer's next segment overlapped, and had to be decoded and compacted again. Each log above the limit then delayed all credit. That can explain 19 s, but the original run was not repeated.
+
+**Wrong guess:** that the excess came from fetched logs. Asking only for segments while the own backlog is full changed nothing.
+
 ## Each change's gain
 
 Without a rate limit, from 20 streams, for 15 s after a warm-up of 15 s:

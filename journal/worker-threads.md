@@ -46,4 +46,4 @@ All three, with four carriers. Two suffice for the reference store, but real dri
 
 With these settings, the workers of `examples/nightly.yaml` use 3.1 to 3.2 cores and 0.86 GiB (three runs of cafdfac), down from 6.1 to 8.0 cores and 3.9 GiB.
 
-A paced process is still far from the roofline, presumably in wake-ups: about 60 µs a transaction against 12 µs in one unlimited process. Longer ticks would make the load burstier, and fewer processes would test less, so neither was tried.
+A paced process is still far from the roofline, presumably in wake-ups: about 60 µs a transaction against 12 µs in one unlimited process. Longer ticks would make the load burstier, and fewer processes would test less, so neither was tried. [Later measurements](transaction-cost.md) removed most of those wake-ups.

@@ -1,15 +1,15 @@
 package io.isoproof.api;
 
-import java.util.OptionalInt;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
- * One process's handle on the cluster. Thread-safe. Workers call {@link #loadDriver}, {@link #getCarrierThreadCount}, {@link
- * #openClient} and {@link #openPinnedClient}. The coordinator calls the other methods, and an agent
- * does so in its place for nodes that only it can reach.
+ * One process's handle on the cluster. Thread-safe. Workers call {@link #loadDriver}, {@link
+ * #getCarrierThreadCount}, {@link #openClient} and {@link #openPinnedClient}. The coordinator calls
+ * the other methods, and an agent does so in its place for nodes that only it can reach.
  */
 public interface Database extends AutoCloseable {
   /**

@@ -163,7 +163,8 @@ final class SimulatedWorkerAgent implements ConnectionHandler {
               false,
               0,
               0L,
-              null, WorkerStatus.Saturation.NONE);
+              null,
+              WorkerStatus.Saturation.NONE);
       sendRequest(
           connection,
           new CoordinatorRequest.Report(

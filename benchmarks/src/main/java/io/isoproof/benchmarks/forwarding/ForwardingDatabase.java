@@ -6,10 +6,16 @@ import io.isoproof.api.Node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** A database that forwards each call to another, and wraps the clients. */
 public interface ForwardingDatabase extends Database {
   Database delegate();
+
+  @Override
+  default OptionalInt getCarrierThreadCount(int clientCount) {
+    return delegate().getCarrierThreadCount(clientCount);
+  }
 
   Client wrapClient(Client client);
 

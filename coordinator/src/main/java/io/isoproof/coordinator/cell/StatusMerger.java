@@ -218,6 +218,6 @@ final class StatusMerger {
         first.residentBytes() + second.residentBytes(),
         Math.max(first.maxResidentBytes(), second.maxResidentBytes()),
         Math.max(first.maxMachineUtilization(), second.maxMachineUtilization()),
- first.saturated() || second.saturated());
+        first.saturated() || second.saturated());
   }
 }

@@ -1,6 +1,5 @@
 package io.isoproof.coordinator.supervisor;
 
-import java.util.Set;
 import io.isoproof.agent.os.CpuTimes;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
@@ -12,6 +11,7 @@ import io.isoproof.run.schedule.TargetRole;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -115,7 +115,8 @@ final class ResourceUsage {
     return machine == null ? 0 : machine.utilization();
   }
 
-  private MetricsSample.RoleUsage summarizeRole(List<Reading> roleReadings, Set<TargetRole> saturatedRoles) {
+  private MetricsSample.RoleUsage summarizeRole(
+      List<Reading> roleReadings, Set<TargetRole> saturatedRoles) {
     TargetRole role = roleReadings.getFirst().role();
     double machineUtilization =
         roleReadings.stream().mapToDouble(this::getMachineUtilization).max().orElseThrow();

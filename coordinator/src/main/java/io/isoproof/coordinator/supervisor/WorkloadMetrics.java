@@ -1,18 +1,18 @@
 package io.isoproof.coordinator.supervisor;
 
-import io.isoproof.workload.WorkerStatus.Saturation;
-import java.util.EnumSet;
-import java.util.Set;
-import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
+import io.isoproof.workload.WorkerStatus.Saturation;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +82,8 @@ final class WorkloadMetrics {
       return; // The agent resent a report.
     }
     countsByStream.put(status.streamId(), counts);
-    recentIncrements.add(new Increment(nowMillis, counts.addScaled(previous, -1), status.saturation()));
+    recentIncrements.add(
+        new Increment(nowMillis, counts.addScaled(previous, -1), status.saturation()));
     transactionLatencies.addHistogram(status.transactionLatencies());
     recordingLatencies.addHistogram(status.recordingLatencies());
     if (status.lastError() != null) {

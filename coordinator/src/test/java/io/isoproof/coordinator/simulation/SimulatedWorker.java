@@ -383,7 +383,8 @@ final class SimulatedWorker extends SimulatedProcess {
             hasReceivedRequest,
             batchCount,
             isDriverLoaded() ? driverLoadMillis : null,
-            !stopping && task instanceof WorkerRequest.Read read ? read.taskId() : null, WorkerStatus.Saturation.NONE);
+            !stopping && task instanceof WorkerRequest.Read read ? read.taskId() : null,
+            WorkerStatus.Saturation.NONE);
     takeCounts();
     output.accept(status);
   }

@@ -1,12 +1,12 @@
 package io.isoproof.coordinator.supervisor;
 
-import io.isoproof.workload.WorkerStatus.Saturation;
-import io.isoproof.run.schedule.TargetRole;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.workload.Histograms;
 import io.isoproof.workload.WorkerStatus;
+import io.isoproof.workload.WorkerStatus.Saturation;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
@@ -42,7 +42,8 @@ class WorkloadMetricsTest {
             true,
             1,
             0L,
-            null, saturation),
+            null,
+            saturation),
         nowMillis);
   }
 

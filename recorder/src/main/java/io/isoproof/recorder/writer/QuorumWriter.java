@@ -262,7 +262,8 @@ public final class QuorumWriter implements StateMachine {
       recordedNanos.dequeueLong();
     }
     while (!recentlyRecordedNanos.isEmpty()
-        && environment.readTimerNanos() - recentlyRecordedNanos.firstLong() > PACED_RETENTION_NANOS) {
+        && environment.readTimerNanos() - recentlyRecordedNanos.firstLong()
+            > PACED_RETENTION_NANOS) {
       recentlyRecordedNanos.dequeueLong();
     }
   }

@@ -1,12 +1,12 @@
 package io.isoproof.recorder.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.recorder.RecorderStatus;
 import io.isoproof.recorder.simulation.OverloadSimulation.Measurement;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loads recorders with limited CPU and bandwidth, in simulated time. */

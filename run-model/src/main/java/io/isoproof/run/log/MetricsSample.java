@@ -80,7 +80,7 @@ public record MetricsSample(
       long residentBytes,
       long maxResidentBytes,
       double maxMachineUtilization,
- boolean saturated) {}
+      boolean saturated) {}
 
   public long countTransactions() {
     return okCount + failCount + indeterminateCount;

@@ -1,13 +1,13 @@
 package io.isoproof.run.state;
 
-import io.isoproof.run.schedule.TargetRole;
-import io.isoproof.run.log.MetricsSample.RoleUsage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.run.log.MetricsSample;
 import io.isoproof.run.log.MetricsSample.Latency;
 import io.isoproof.run.log.MetricsSample.RecorderHealth;
+import io.isoproof.run.log.MetricsSample.RoleUsage;
 import io.isoproof.run.log.RunPhase;
+import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,18 +21,7 @@ class RunStatusTest {
       long okCount, Latency latency, List<RecorderHealth> recorders, List<RoleUsage> roles) {
     MetricsSample sample =
         new MetricsSample(
-            0,
-            5_000,
-            1_000,
-            okCount,
-            0,
-            0,
-            900,
-            latency,
-            latency,
-            recorders,
-            roles,
-            List.of());
+            0, 5_000, 1_000, okCount, 0, 0, 900, latency, latency, recorders, roles, List.of());
     return new RunStatus(
         "run", RunPhase.RUNNING, 1, 5_000, 30_000, 1, sample, null, List.of(), List.of(), null);
   }

@@ -1,6 +1,5 @@
 package io.isoproof.workload.worker;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Query;
 import io.isoproof.history.ClockSample;
@@ -31,6 +30,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -18,7 +18,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -135,14 +134,15 @@ final class Worker {
     // A replacement process must learn the invocation counts before it chooses keys.
     context.log.awaitAllRecorded();
     try (StartTimer timer = new StartTimer()) {
-    SessionThreads.runSessions(
-        context,
-        context.parameters.workerCount(),
-        isCancelled,
-        session ->
-            new Worker(context, session, turnMix, timer, originNanos, remainingMillis, isCancelled)
-                ::runTransactions);
-}
+      SessionThreads.runSessions(
+          context,
+          context.parameters.workerCount(),
+          isCancelled,
+          session ->
+              new Worker(
+                      context, session, turnMix, timer, originNanos, remainingMillis, isCancelled)
+                  ::runTransactions);
+    }
   }
 
   private void runTransactions() throws InterruptedException {

@@ -275,7 +275,7 @@ public final class WorkerProcess implements AutoCloseable {
             context.log.getRecordedBatchCount(),
             driverLoadMillis,
             tasks.findPendingTaskId(),
- saturationMonitor.takeSaturation());
+            saturationMonitor.takeSaturation());
     hasReportedStatus = true;
     statusListener.accept(status);
   }

@@ -71,7 +71,8 @@ final class PendingTransaction {
 
   /** Resumes the worker with the result that {@code input} has next. */
   void deliverResult(ByteBuf input) {
-    TransactionStep.Result reply = TransactionCodec.readResult(input, step.isLast(), step.countReads());
+    TransactionStep.Result reply =
+        TransactionCodec.readResult(input, step.isLast(), step.countReads());
     result =
         switch (reply.outcome()) {
           case SUCCESS -> new Result(null, reply);

@@ -1,6 +1,5 @@
 package io.isoproof.databases.reference.client;
 
-import java.util.OptionalInt;
 import io.isoproof.api.Client;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;

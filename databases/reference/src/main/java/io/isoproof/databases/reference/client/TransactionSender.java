@@ -1,9 +1,8 @@
 package io.isoproof.databases.reference.client;
 
-import io.isoproof.databases.reference.protocol.LatencyLog;
 import io.isoproof.databases.reference.protocol.Frames;
+import io.isoproof.databases.reference.protocol.LatencyLog;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
-import io.isoproof.databases.reference.protocol.Varints;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -117,10 +116,10 @@ final class TransactionSender implements AutoCloseable {
             .whenComplete(
                 (_, error) -> {
                   if (error != null) {
-dispatcher.dispatchError(transactions, ErrorCode.CONNECTION_LOST);
+                    dispatcher.dispatchError(transactions, ErrorCode.CONNECTION_LOST);
                   } else {
- roundTrips.addSample(sendNanos);
-}
+                    roundTrips.addSample(sendNanos);
+                  }
                   replied.countDown();
                 });
     return replied;

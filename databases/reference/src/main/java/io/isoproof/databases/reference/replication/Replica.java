@@ -1,6 +1,5 @@
 package io.isoproof.databases.reference.replication;
 
-import io.isoproof.databases.reference.protocol.LatencyLog;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.databases.reference.peer.BoundsFile;
@@ -8,6 +7,7 @@ import io.isoproof.databases.reference.peer.RecoveryGuard;
 import io.isoproof.databases.reference.peer.SocketRpcType;
 import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
+import io.isoproof.databases.reference.protocol.LatencyLog;
 import io.isoproof.databases.reference.storage.CheckpointStore;
 import io.isoproof.databases.reference.transaction.CommitBatch;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
@@ -194,8 +194,8 @@ public final class Replica {
                     if (error != null || !reply.isSuccess()) {
                       engine.abandonBatch(batch);
                     } else {
- entryLatency.addSample(submitNanos);
-}
+                      entryLatency.addSample(submitNanos);
+                    }
                   });
     } catch (IOException e) {
       engine.abandonBatch(batch);

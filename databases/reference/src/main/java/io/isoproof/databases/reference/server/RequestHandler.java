@@ -1,10 +1,10 @@
 package io.isoproof.databases.reference.server;
 
-import io.isoproof.databases.reference.protocol.LatencyLog;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
+import io.isoproof.databases.reference.protocol.LatencyLog;
 import io.isoproof.databases.reference.replication.Membership;
 import io.isoproof.databases.reference.replication.Replica;
 import io.isoproof.databases.reference.transaction.TransactionEngine;
@@ -150,10 +150,13 @@ final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
                   reply.clear().writeLong(requestId).writeByte(Frames.COMMIT_UNKNOWN);
                 }
                 // A direct write could overtake early results that another thread has queued.
-                channel.eventLoop().execute(() -> {
-channel.writeAndFlush(reply);
-REQUEST_LATENCY.addSample(arrivalNanos);
-});
+                channel
+                    .eventLoop()
+                    .execute(
+                        () -> {
+                          channel.writeAndFlush(reply);
+                          REQUEST_LATENCY.addSample(arrivalNanos);
+                        });
               });
     } catch (RuntimeException e) {
       reply.release();

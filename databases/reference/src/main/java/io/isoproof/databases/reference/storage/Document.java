@@ -43,7 +43,9 @@ final class Document {
     length = Varints.writeLong(elements, length, value);
   }
 
-  /** Reads what a read or an append accesses. The result only keeps the compiler from omitting it. */
+  /**
+   * Reads what a read or an append accesses. The result only keeps the compiler from omitting it.
+   */
   long touchMemory() {
     return elements[0] + elements[length] + versions[Math.max(0, 2 * versionCount - 1)];
   }

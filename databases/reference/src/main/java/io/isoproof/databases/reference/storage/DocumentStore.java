@@ -1,12 +1,12 @@
 package io.isoproof.databases.reference.storage;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import io.isoproof.api.IndexTable;
 import io.isoproof.databases.reference.protocol.EncodedLists;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

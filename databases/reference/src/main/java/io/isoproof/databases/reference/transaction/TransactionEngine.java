@@ -1,7 +1,5 @@
 package io.isoproof.databases.reference.transaction;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Condition;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.databases.reference.protocol.EncodedLists;
 import io.isoproof.databases.reference.protocol.TransactionCodec;
@@ -28,6 +26,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -117,31 +117,31 @@ public final class TransactionEngine {
       Consumer<ByteBuf> earlyResultListener) {
     lock.lock();
     try {
-    if (leaderTerm != documents.getAppliedPosition().term()) {
-      return CompletableFuture.failedFuture(
-          new IOException("Term " + leaderTerm + " is not the applied term"));
-    }
-    documents.usePrefetched(prefetched);
-    documents.warmDocuments(keys);
-    CommitBatch batch = getOpenBatch();
-    ByteBuf earlyResults = Unpooled.buffer();
-    for (int index = 0; index < transactions.size(); index++) {
-      TransactionRequest transaction = transactions.get(index);
-      int resultOffset = output.writerIndex();
-      if (executor.checkSnapshot(transaction, output)
-          && executor.executeTransaction(transaction, output)
-          && (readConcern == ReadConcern.MAJORITY || !transaction.getAppends().isEmpty())) {
-        batch.addTransaction(transaction);
-      } else {
-        Varints.writeLong(earlyResults, index);
-        earlyResults.writeBytes(output, resultOffset, output.writerIndex() - resultOffset);
-        output.writerIndex(resultOffset);
+      if (leaderTerm != documents.getAppliedPosition().term()) {
+        return CompletableFuture.failedFuture(
+            new IOException("Term " + leaderTerm + " is not the applied term"));
       }
-    }
-    if (earlyResults.isReadable()) {
-      earlyResultListener.accept(earlyResults);
-    }
-    return executor.scheduleReply(transactions, batch.getCommit());
+      documents.usePrefetched(prefetched);
+      documents.warmDocuments(keys);
+      CommitBatch batch = getOpenBatch();
+      ByteBuf earlyResults = Unpooled.buffer();
+      for (int index = 0; index < transactions.size(); index++) {
+        TransactionRequest transaction = transactions.get(index);
+        int resultOffset = output.writerIndex();
+        if (executor.checkSnapshot(transaction, output)
+            && executor.executeTransaction(transaction, output)
+            && (readConcern == ReadConcern.MAJORITY || !transaction.getAppends().isEmpty())) {
+          batch.addTransaction(transaction);
+        } else {
+          Varints.writeLong(earlyResults, index);
+          earlyResults.writeBytes(output, resultOffset, output.writerIndex() - resultOffset);
+          output.writerIndex(resultOffset);
+        }
+      }
+      if (earlyResults.isReadable()) {
+        earlyResultListener.accept(earlyResults);
+      }
+      return executor.scheduleReply(transactions, batch.getCommit());
     } finally {
       lock.unlock();
     }
@@ -178,7 +178,7 @@ public final class TransactionEngine {
   private Int2ObjectMap<ByteBuffer> findRecentVersions(long[] keys) {
     lock.lock();
     try {
-    return documents.findRecentVersions(keys);
+      return documents.findRecentVersions(keys);
     } finally {
       lock.unlock();
     }
@@ -188,12 +188,12 @@ public final class TransactionEngine {
   public CommitBatch takeBatch() throws InterruptedException {
     lock.lock();
     try {
-    while (openBatches.isEmpty() || replicatingBatches.size() >= MAX_REPLICATING_BATCHES) {
-      batchesChanged.await();
-    }
-    CommitBatch batch = openBatches.removeFirst();
-    replicatingBatches.put(batch.getId(), batch);
-    return batch;
+      while (openBatches.isEmpty() || replicatingBatches.size() >= MAX_REPLICATING_BATCHES) {
+        batchesChanged.await();
+      }
+      CommitBatch batch = openBatches.removeFirst();
+      replicatingBatches.put(batch.getId(), batch);
+      return batch;
     } finally {
       lock.unlock();
     }
@@ -211,11 +211,11 @@ public final class TransactionEngine {
   public void abandonBatch(CommitBatch batch) {
     lock.lock();
     try {
-    releaseBatch(batch);
-    batch
-        .getCommit()
-        .completeExceptionally(
-            new IOException("The outcome of batch " + batch.getId() + " is unknown"));
+      releaseBatch(batch);
+      batch
+          .getCommit()
+          .completeExceptionally(
+              new IOException("The outcome of batch " + batch.getId() + " is unknown"));
     } finally {
       lock.unlock();
     }
@@ -225,31 +225,31 @@ public final class TransactionEngine {
   public void applyEntry(LogPosition position, ByteBuffer entry) {
     lock.lock();
     try {
-    advancePosition(position);
-    ByteBuf input = Unpooled.wrappedBuffer(entry);
-    if (Varints.readLong(input) != position.term()) {
-      return;
-    }
-    // A term has one leader, so a batch of this term with the same ID is the same batch.
-    CommitBatch batch = replicatingBatches.get(Varints.readLong(input));
-    if (batch != null) {
-      // The replies leave first. The lock delays later transactions until the appends are
-      // visible.
-      batch.getCommit().complete(null);
-      releaseBatch(batch);
-    }
-    LongList keys = new LongArrayList(APPENDS_PER_CHUNK);
-    long[] values = new long[APPENDS_PER_CHUNK];
-    while (input.isReadable()) {
-      for (keys.clear(); keys.size() < values.length && input.isReadable(); ) {
-        keys.add(Varints.readLong(input));
-        values[keys.size() - 1] = Varints.readLong(input);
+      advancePosition(position);
+      ByteBuf input = Unpooled.wrappedBuffer(entry);
+      if (Varints.readLong(input) != position.term()) {
+        return;
       }
-      documents.warmDocuments(keys);
-      for (int index = 0; index < keys.size(); index++) {
-        documents.appendElement(keys.getLong(index), values[index]);
+      // A term has one leader, so a batch of this term with the same ID is the same batch.
+      CommitBatch batch = replicatingBatches.get(Varints.readLong(input));
+      if (batch != null) {
+        // The replies leave first. The lock delays later transactions until the appends are
+        // visible.
+        batch.getCommit().complete(null);
+        releaseBatch(batch);
       }
-    }
+      LongList keys = new LongArrayList(APPENDS_PER_CHUNK);
+      long[] values = new long[APPENDS_PER_CHUNK];
+      while (input.isReadable()) {
+        for (keys.clear(); keys.size() < values.length && input.isReadable(); ) {
+          keys.add(Varints.readLong(input));
+          values[keys.size() - 1] = Varints.readLong(input);
+        }
+        documents.warmDocuments(keys);
+        for (int index = 0; index < keys.size(); index++) {
+          documents.appendElement(keys.getLong(index), values[index]);
+        }
+      }
     } finally {
       lock.unlock();
     }
@@ -259,10 +259,10 @@ public final class TransactionEngine {
   public void advancePosition(LogPosition position) {
     lock.lock();
     try {
-    if (position.term() != documents.getAppliedPosition().term()) {
-      abandonAllBatches();
-    }
-    documents.setAppliedPosition(position);
+      if (position.term() != documents.getAppliedPosition().term()) {
+        abandonAllBatches();
+      }
+      documents.setAppliedPosition(position);
     } finally {
       lock.unlock();
     }
@@ -275,7 +275,7 @@ public final class TransactionEngine {
   public @Nullable Checkpoint pollCheckpoint(int maxEntryCount) {
     lock.lock();
     try {
-    return documents.isCheckpointDue(maxEntryCount) ? documents.prepareCheckpoint() : null;
+      return documents.isCheckpointDue(maxEntryCount) ? documents.prepareCheckpoint() : null;
     } finally {
       lock.unlock();
     }
@@ -284,8 +284,8 @@ public final class TransactionEngine {
   public void resetToCheckpoint() {
     lock.lock();
     try {
-    abandonAllBatches();
-    documents.resetToCheckpoint();
+      abandonAllBatches();
+      documents.resetToCheckpoint();
     } finally {
       lock.unlock();
     }
