@@ -103,6 +103,7 @@ public final class FailedRun implements VariantWriter {
         listFaults().filter(fault -> fault.startMillis() < durationMillis).toList();
     return new ShrinkTarget(
         type,
+        !incidents.isEmpty() && incidents.getFirst().known(),
         new TestVariant(
             faults,
             durationMillis,

@@ -153,7 +153,7 @@ final class TrialRunner {
       throws IOException {
     RunResult result = completion.result();
     Path directory = completion.request().directory();
-    boolean isHit = result.hasAnomaly(target.type());
+    boolean isHit = target.isReproducedBy(result);
     if (isHit) {
       overheadMillis = Math.max(0, wallMillis - trial.getVariant().durationMillis());
     }

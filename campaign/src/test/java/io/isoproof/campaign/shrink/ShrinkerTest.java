@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.campaign.run.FakeRunner;
+import io.isoproof.campaign.run.RunResult;
 import io.isoproof.run.config.FakePlugin;
 import io.isoproof.run.config.ScheduleFormatter;
 import io.isoproof.run.config.TestConfiguration;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetSelector;
@@ -150,6 +152,20 @@ class ShrinkerTest {
   }
 
   @Test
+  void knownAnomalyReproducesOnlyKnownOne() {
+    RunResult known = FakeRunner.createResult(RunOutcome.Kind.KNOWN_ANOMALIES, G2_ITEM);
+    TestVariant test = new TestVariant(List.of(), 1000, 1, SHAPES);
+
+    assertThat(
+            new ShrinkTarget(G2_ITEM, false, test, List.of(), true, SHAPES, 0)
+                .isReproducedBy(known))
+        .isFalse();
+    assertThat(
+            new ShrinkTarget(G2_ITEM, true, test, List.of(), true, SHAPES, 0).isReproducedBy(known))
+        .isTrue();
+  }
+
+  @Test
   void endsWithConfirmedResultWithinTheTimeLimit() throws Exception {
     Trial result =
         shrinkTest(test -> hasFault(test, "partition", 1), Duration.ofMinutes(4)).orElseThrow();
@@ -230,6 +246,7 @@ class ShrinkerTest {
     ShrinkTarget target =
         new ShrinkTarget(
             LOST_WRITE,
+            false,
             new TestVariant(faults, 100_000, 5, SHAPES),
             List.of(PARTITION_INDEX),
             false,
