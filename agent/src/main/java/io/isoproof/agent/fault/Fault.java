@@ -67,10 +67,6 @@ public sealed interface Fault {
     public LinkFault withUndeclaredPorts(Map<String, SortedSet<Integer>> portsByNode) {
       return new LinkFault(kind, parameters, groups, portsByNode);
     }
-
-    public List<Link> listLinks() {
-      return groups.stream().flatMap(LinkGroup::streamLinks).toList();
-    }
   }
 
   /** A fault on the links between worker processes and all recorders. */

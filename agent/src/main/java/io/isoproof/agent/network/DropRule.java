@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects packets to drop or to queue.
  *
- * @param source a numeric IP address, or null for any
- * @param destination a numeric IP address, or null for any
+ * @param source numeric IP addresses of one family, joined by {@link #SEPARATOR}, or null for any
+ * @param destination as {@code source}
  * @param condition further nftables matches, or empty
  * @param ports ports and ranges, separated by commas, that complete {@code condition}, or null
  */
@@ -26,6 +26,8 @@ record DropRule(
     @Nullable String destination,
     String condition,
     @Nullable String ports) {
+  static final String SEPARATOR = ", ";
+
   DropRule(Hook hook, @Nullable String source, @Nullable String destination, String condition) {
     this(hook, source, destination, condition, null);
   }
@@ -78,7 +80,7 @@ record DropRule(
         addressesByRule
             .computeIfAbsent(
                 setter.apply(rule, address.contains(":") ? "ip6" : "ip"), _ -> new TreeSet<>())
-            .add(address);
+            .addAll(List.of(address.split(SEPARATOR, -1)));
       }
     }
     addressesByRule.forEach(
@@ -87,6 +89,20 @@ record DropRule(
           merged.add(setter.apply(rule, addresses.size() == 1 ? list : "{ " + list + " }"));
         });
     return merged;
+  }
+
+  /** Returns a rule for each pair of a source and a destination. */
+  List<DropRule> splitPairs() {
+    if (source == null || destination == null) {
+      return List.of(this);
+    }
+    List<DropRule> rules = new ArrayList<>();
+    for (String from : source.split(SEPARATOR, -1)) {
+      for (String to : destination.split(SEPARATOR, -1)) {
+        rules.add(new DropRule(hook, from, to, condition, ports));
+      }
+    }
+    return rules;
   }
 
   private DropRule appendCondition(String suffix) {

@@ -1,5 +1,7 @@
 package io.isoproof.agent.network;
 
+import java.util.Iterator;
+import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.NetworkFault;
 import io.isoproof.agent.fault.Link;
@@ -40,10 +42,11 @@ final class FilteredNetwork implements Network {
   private record Plan(
       List<DropRule> rules,
       Route route,
-      List<Link> links,
+      List<LinkGroup> groups,
       Map<String, SortedSet<Integer>> undeclaredPorts) {
     List<String> listEndpointNames() {
-      return links.stream().flatMap(link -> Stream.of(link.from(), link.to())).distinct().toList();
+      return groups.stream()
+.flatMap(group -> Stream.concat(group.senders().stream(), group.receivers().stream())).distinct().toList();
     }
   }
 
@@ -258,18 +261,21 @@ final class FilteredNetwork implements Network {
         fault.undeclaredPorts().values().stream().flatMap(Set::stream).toList());
     Set<DropRule> rules = new LinkedHashSet<>();
     Link localLink = null;
-    List<Link> links = fault.listLinks();
-    for (Link link : links) {
-      if (rules.addAll(topology.createLinkRules(link, fault.undeclaredPorts()))
-          && localLink == null) {
-        localLink = link;
+    for (LinkGroup group : fault.groups()) {
+      rules.addAll(topology.createGroupRules(group, fault.undeclaredPorts()));
+      Iterator<Link> links = group.streamLinks().iterator();
+      while (localLink == null && links.hasNext()) {
+        Link link = links.next();
+        if (!topology.createLinkRules(link, fault.undeclaredPorts()).isEmpty()) {
+          localLink = link;
+        }
       }
     }
     if (localLink == null) {
       throw new IOException("none of the links has an end on this machine");
     }
     Route route = createRoute(topology.canInitiate(localLink) ? localLink : localLink.reverse());
-    return new Plan(List.copyOf(rules), route, links, fault.undeclaredPorts());
+    return new Plan(List.copyOf(rules), route, fault.groups(), fault.undeclaredPorts());
   }
 
   private Route createRoute(Link link) throws IOException {
@@ -328,20 +334,31 @@ final class FilteredNetwork implements Network {
 
   /** Returns the first route that neither {@code newPlan} nor an active fault names. */
   private Optional<Route> findUncutRoute(Plan newPlan) throws IOException {
-    Set<Link> affectedLinks = new HashSet<>(newPlan.links());
-    activePlans.values().forEach(plan -> affectedLinks.addAll(plan.links()));
+    List<LinkGroup> groups = new ArrayList<>(newPlan.groups());
+    activePlans.values().forEach(plan -> groups.addAll(plan.groups()));
     // Another cluster's faults could interrupt a route to its nodes between two probes.
     List<String> nodeNames =
         run.listNodes(computeClusterIndex(newPlan)).stream().map(Node::name).toList();
     Optional<Link> uncutLink =
         Stream.concat(nodeNames.stream().filter(topology::hasSender), Stream.of(Link.CLIENTS))
-            .flatMap(
-                from ->
-                    nodeNames.stream().filter(to -> !to.equals(from)).map(to -> new Link(from, to)))
-            .filter(
-                link -> !affectedLinks.contains(link) && !affectedLinks.contains(link.reverse()))
+            .flatMap(from -> streamUncutLinks(from, nodeNames, groups))
             .findFirst();
     return uncutLink.isEmpty() ? Optional.empty() : Optional.of(createRoute(uncutLink.get()));
+  }
+
+  /** Returns the links from {@code from} that {@code groups} have in neither direction. */
+  private static Stream<Link> streamUncutLinks(
+      String from, List<String> nodeNames, List<LinkGroup> groups) {
+    Set<String> excludedNames = new HashSet<>(Set.of(from));
+    for (LinkGroup group : groups) {
+      if (group.senders().contains(from)) {
+        excludedNames.addAll(group.receivers());
+      }
+      if (group.receivers().contains(from)) {
+        excludedNames.addAll(group.senders());
+      }
+    }
+    return nodeNames.stream().filter(to -> !excludedNames.contains(to)).map(to -> new Link(from, to));
   }
 
   private List<String> listNodeNames() {

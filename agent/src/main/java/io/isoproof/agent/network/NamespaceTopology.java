@@ -1,5 +1,7 @@
 package io.isoproof.agent.network;
 
+import java.util.StringJoiner;
+import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.network.DropRule.Hook;
 import io.isoproof.agent.os.Commands;
@@ -144,6 +146,27 @@ final class NamespaceTopology implements Topology {
         link.to().equals(Link.CLIENTS)
             ? new DropRule(Hook.INPUT, source, CLIENT_ADDRESS, "")
             : new DropRule(Hook.FORWARD, source, addresses.resolveHost(link.to()), ""));
+  }
+
+  /** A node's packets to itself are never forwarded, so one rule selects a group of nodes. */
+  @Override
+  public List<DropRule> createGroupRules(
+      LinkGroup group, Map<String, SortedSet<Integer>> undeclaredPorts) throws IOException {
+    if (group.senders().contains(Link.CLIENTS) || group.receivers().contains(Link.CLIENTS)) {
+      return Topology.super.createGroupRules(group, undeclaredPorts);
+    }
+    List<String> senders = group.senders().stream().filter(this::hasSender).toList();
+    return senders.isEmpty() || group.receivers().isEmpty()
+        ? List.of()
+        : List.of(new DropRule(Hook.FORWARD, joinHosts(senders), joinHosts(group.receivers()), ""));
+  }
+
+  private String joinHosts(List<String> nodeNames) throws IOException {
+    StringJoiner hosts = new StringJoiner(DropRule.SEPARATOR);
+    for (String name : nodeNames) {
+      hosts.add(addresses.resolveHost(name));
+    }
+    return hosts.toString();
   }
 
   @Override

@@ -22,6 +22,7 @@ final class RoutingFilter implements PacketFilter {
     createDiscardRoute();
     IpCommand.runBatch(
         rules.stream()
+            .flatMap(rule -> rule.splitPairs().stream())
             .map(
                 rule ->
                     // A socket that is connecting has no source address yet, so "iif lo" selects

@@ -1,5 +1,7 @@
 package io.isoproof.agent.network;
 
+import java.util.ArrayList;
+import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.fault.Link;
 import io.isoproof.api.Node;
 import java.io.IOException;
@@ -58,6 +60,16 @@ interface Topology {
   /** Returns this agent's share of the rules that select the packets of {@code link}. */
   List<DropRule> createLinkRules(Link link, Map<String, SortedSet<Integer>> undeclaredPorts)
       throws IOException;
+
+  /** Like {@link #createLinkRules}, for all links of {@code group}. */
+  default List<DropRule> createGroupRules(
+      LinkGroup group, Map<String, SortedSet<Integer>> undeclaredPorts) throws IOException {
+    List<DropRule> rules = new ArrayList<>();
+    for (Link link : group.streamLinks().toList()) {
+      rules.addAll(createLinkRules(link, undeclaredPorts));
+    }
+    return rules;
+  }
 
   /** Returns the rules that cut a local worker process from {@code recorder}. */
   List<DropRule> createRecorderRules(String workerName, InetSocketAddress recorder);

@@ -2,6 +2,7 @@ package io.isoproof.coordinator.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.fault.PartitionShape;
@@ -50,7 +51,7 @@ class FaultTranslatorTest {
   void shapeCutsExactlyItsLinks(PartitionShape shape, String targets, String expectedLinks) {
     assertThat(
             translator.translateFault(createPartition(shape, targets)).values().stream()
-                .flatMap(part -> ((Fault.LinkFault) part).listLinks().stream())
+                .flatMap(part -> listLinks(part).stream())
                 .map(link -> (link.from() + link.to()).replace("n", ""))
                 .distinct())
         .containsExactlyInAnyOrder(expectedLinks.split(" "));
@@ -65,6 +66,10 @@ class FaultTranslatorTest {
             - PartitionShape.RING.listLinkGroups(names, List.of()).get(1).streamLinks().count();
 
     assertThat(reachableCount).isBetween(nodeCount / 2 + 1L, nodeCount - 1L);
+  }
+
+  private static List<Link> listLinks(Fault part) {
+    return ((Fault.LinkFault) part).groups().stream().flatMap(LinkGroup::streamLinks).toList();
   }
 
   @Test
@@ -87,7 +92,7 @@ class FaultTranslatorTest {
   void agentGetsEachLinkOnceAndNoneOfANodeToItself() {
     Fault part = translator.translateFault(createFault(FaultTypes.PACKET_LOSS, "n1 n3")).get("a");
 
-    assertThat(((Fault.LinkFault) part).listLinks())
+    assertThat(listLinks(part))
         .map(link -> (link.from() + link.to()).replace("n", ""))
         .containsExactlyInAnyOrder("12 13 14 15 21 23 31 32 41 51".split(" "));
   }

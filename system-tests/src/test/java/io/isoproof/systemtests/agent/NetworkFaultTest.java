@@ -8,6 +8,7 @@ import static io.isoproof.systemtests.agent.TestFaults.createPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.Link;
@@ -57,6 +58,34 @@ class NetworkFaultTest {
     try (var agent = new AgentFixture(environment, directory, Map.of("host", "[::1]"))) {
       agent.startRun(AgentFixture.RUN_ID, 3, Map.of());
       verifyPartitions(agent);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOCAL", "LOCAL_WITHOUT_ROOT_OR_NFT"})
+  void groupCutsEachOfItsLinksAndNoOther(Environment environment, @TempDir Path directory)
+      throws Exception {
+    try (AgentFixture agent = startCluster(environment, directory, 3)) {
+      List<String> nodes = List.of("n1", "n2", "n3");
+      for (String node : nodes) {
+        agent.queryNode(node, "bind-udp");
+      }
+      LinkGroup group = new LinkGroup(List.of("n1", "n2"), List.of("n2", "n3"));
+      agent.applyFault(1, new Fault.LinkFault("partition", Map.of(), List.of(group), Map.of()));
+
+      // Each sender has a bit of the count.
+      for (String from : nodes) {
+        for (String to : nodes) {
+          sendDatagrams(agent, from, to, 1 << nodes.indexOf(from));
+        }
+      }
+
+      Map<String, Integer> expectedCounts = Map.of("n1", 0b111, "n2", 0b110, "n3", 0b100);
+      for (String node : nodes) {
+        int count = expectedCounts.get(node);
+        waitUntil(node + " has " + count, () -> agent.queryNode(node, "count-udp") >= count);
+        assertThat(agent.queryNode(node, "count-udp")).isEqualTo(count);
+      }
     }
   }
 
