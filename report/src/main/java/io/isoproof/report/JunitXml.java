@@ -3,6 +3,8 @@ package io.isoproof.report;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.outcome.Finding;
+import io.isoproof.run.outcome.FindingKind;
 import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunOutcome;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
@@ -94,7 +97,7 @@ public final class JunitXml {
         .listKnownAnomalyRows()
         .forEach(row -> testCases.add(row.createCase(AnomalyCases.decideFailure(report))));
     if (report.isRun()) {
-      testCases.add(createFaultCase(report.listStuckFaults()));
+      testCases.add(createFaultCase(report));
     }
     report.listHealthChecks().forEach(check -> testCases.add(createHealthCase(check)));
     report.listCells().forEach(cell -> testCases.add(createCellCase(cell)));
@@ -227,7 +230,22 @@ public final class JunitXml {
     };
   }
 
-  private static TestCase createFaultCase(List<FaultRecord> stuckFaults) {
+  private static TestCase createFaultCase(Report report) {
+    List<FaultRecord> stuckFaults = report.listStuckFaults();
+    List<String> stuckVolumes =
+        CellScoped.unwrapValues(report.listFindings()).stream()
+            .filter(finding -> finding.kind() == FindingKind.STUCK_FAULT && finding.fault() == null)
+            .map(Finding::text)
+            .toList();
+    if (!stuckVolumes.isEmpty()) {
+      return new TestCase(
+          "all faults are healed",
+          Status.ERROR,
+          "Stuck faults: %d. Stuck volumes: %d".formatted(stuckFaults.size(), stuckVolumes.size()),
+          Stream.concat(
+                  stuckFaults.stream().map(Formats::describeStuckFault), stuckVolumes.stream())
+              .collect(Collectors.joining("\n")));
+    }
     Status stuckStatus =
         stuckFaults.stream().allMatch(FaultRecord::isStuckOnlyOnLostMachines)
             ? Status.SKIPPED

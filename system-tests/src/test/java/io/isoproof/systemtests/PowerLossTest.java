@@ -3,8 +3,11 @@ package io.isoproof.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.os.Commands;
+import io.isoproof.report.ResultsJson;
+import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -121,6 +124,24 @@ class PowerLossTest {
       assertThat(run.awaitExit(2).standardOutput())
           .contains("the volume of n1 is almost full: raise database.volume-size")
           .contains("node-exits passed, convergence passed");
+    }
+  }
+
+  @Test
+  void volumeThatAnotherProgramKeepsOpenIsInTheOutcome() throws Exception {
+    try (TestRun run = startReferenceRun("disk-stall")) {
+      run.awaitStatus("the heal", _ -> run.readProgress().contains("fault 2 healed"));
+      long nodePid = run.findProcesses("NodeMain").getFirst().pid();
+      try (var _ = Files.newDirectoryStream(Path.of("/proc/" + nodePid + "/cwd"))) {
+        run.stopAfterCoverage();
+        assertThat(run.awaitExit(3).standardOutput())
+            .contains("The volume of n1 is stuck on agent ", "Then run: isoproof heal ");
+      }
+      assertThat(ResultsJson.readResults(run.getDirectory()).outcome())
+          .isEqualTo(RunOutcome.Kind.STUCK_FAULT);
+      assertThat(run.getDirectory().resolve("junit.xml")).content().contains("Stuck volumes: 1");
+      assertThat(run.runCommand("heal").exitCode()).isZero();
+      assertThat(LoopDevices.listDevices(directory)).isEmpty();
     }
   }
 

@@ -1,10 +1,9 @@
 package io.isoproof.agent.network;
 
-import java.util.Iterator;
-import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.NetworkFault;
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.RunAssignment;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,9 @@ final class FilteredNetwork implements Network {
       Map<String, SortedSet<Integer>> undeclaredPorts) {
     List<String> listEndpointNames() {
       return groups.stream()
-.flatMap(group -> Stream.concat(group.senders().stream(), group.receivers().stream())).distinct().toList();
+          .flatMap(group -> Stream.concat(group.senders().stream(), group.receivers().stream()))
+          .distinct()
+          .toList();
     }
   }
 
@@ -358,7 +360,9 @@ final class FilteredNetwork implements Network {
         excludedNames.addAll(group.senders());
       }
     }
-    return nodeNames.stream().filter(to -> !excludedNames.contains(to)).map(to -> new Link(from, to));
+    return nodeNames.stream()
+        .filter(to -> !excludedNames.contains(to))
+        .map(to -> new Link(from, to));
   }
 
   private List<String> listNodeNames() {

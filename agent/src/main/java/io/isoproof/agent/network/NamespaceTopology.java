@@ -1,8 +1,7 @@
 package io.isoproof.agent.network;
 
-import java.util.StringJoiner;
-import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.network.DropRule.Hook;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,13 +1,13 @@
 package io.isoproof.agent.network;
 
-import java.util.ArrayList;
-import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.api.Node;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

@@ -187,6 +187,12 @@ public sealed interface AgentRequest<R> extends Request<R> {
   /** Makes all that has been written to the volume of node {@code name} durable. */
   record SyncVolume(String name) implements RunRequest<Void> {}
 
+  /**
+   * Returns a stuck status if the run's end could not release the volume of the stopped node {@code
+   * name}, and otherwise null.
+   */
+  record CheckVolumeRelease(String name) implements RunRequest<FaultStatus> {}
+
   /** Removes an entry that the run log holds from the journal of process {@code name}. */
   record AcknowledgeEvent(String name, long eventId) implements RunRequest<Void> {}
 

@@ -223,6 +223,7 @@ final class ActiveRun {
         supervisor.getProcess(name).getControl().syncVolume();
         yield null;
       }
+      case AgentRequest.CheckVolumeRelease(var name) -> checkVolumeRelease(name);
       case AgentRequest.AcknowledgeEvent(var name, long eventId) -> {
         supervisor.getProcess(name).acknowledgeEvent(eventId);
         yield null;
@@ -267,6 +268,20 @@ final class ActiveRun {
       case EndRun _, AgentRequest.DelegatedCall _ ->
           throw new IllegalArgumentException(request + " is not served under the read lock");
     };
+  }
+
+  private @Nullable FaultStatus checkVolumeRelease(String name) throws IOException {
+    SupervisedProcess process = supervisor.getProcess(name);
+    ProcessControl control = process.getControl();
+    synchronized (process) { // No heal may start the node meanwhile.
+      return control.isAlive()
+          ? null
+          : control
+              .getVolume()
+              .findReleaseProblem()
+              .map(problem -> FaultStatus.createLeftover(problem, control.formatHealCommand()))
+              .orElse(null);
+    }
   }
 
   /** Jackson builds each codec on its first use, which would delay the first fault. */

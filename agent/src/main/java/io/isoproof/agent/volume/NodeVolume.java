@@ -312,6 +312,19 @@ public final class NodeVolume {
     }
   }
 
+  /** Releases the volume and mounts it again, and returns what failed. The node must be down. */
+  public Optional<String> findReleaseProblem() throws IOException {
+    owner.suspendLogs();
+    try {
+      releaseVolume(false);
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    } finally {
+      restoreVolume();
+    }
+  }
+
   /** Unmounts the volume, and fails if its loop device remains. The node must be down. */
   public void releaseVolume(boolean deleteImage) throws IOException {
     runLocked(

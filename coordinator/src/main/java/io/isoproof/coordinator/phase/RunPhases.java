@@ -97,7 +97,11 @@ final class RunPhases {
     }
     supervisors.faults().getFaultLog().reportOpenFaultsAsStuck();
     HealthSection health = context.getConfiguration().health();
-    if ((health.nodeExits() || !health.logPatterns().isEmpty()) && !sweepPrevented) {
+    boolean releasesVolumes =
+        context.getConfiguration().faults().usesVolumes()
+            && !context.getConfiguration().database().leaveRunning();
+    if ((health.nodeExits() || !health.logPatterns().isEmpty() || releasesVolumes)
+        && !sweepPrevented) {
       if (context.getConfiguration().database().leaveRunning()) {
         supervisors.nodes().awaitRestarts(this::isNodeStuck);
       } else {
@@ -109,6 +113,9 @@ final class RunPhases {
     workload.awaitHeals(() -> false);
     supervisors.faults().getFaultLog().reportOpenFaultsAsStuck();
     supervisors.nodes().finishTimeline();
+    if (releasesVolumes && !sweepPrevented) {
+      new VolumeCheck(context).logStuckVolumes();
+    }
     timer.endPhase("stop");
   }
 

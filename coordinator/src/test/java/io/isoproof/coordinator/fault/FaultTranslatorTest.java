@@ -2,8 +2,8 @@ package io.isoproof.coordinator.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.fault.Fault;
+import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.fault.PartitionShape;
 import io.isoproof.agent.kind.FaultTypes;

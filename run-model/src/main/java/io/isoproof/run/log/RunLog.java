@@ -56,6 +56,7 @@ public final class RunLog {
   private final Map<Integer, Map<String, String>> serverFactsByClusterIndex = new HashMap<>();
   private final List<MetricsSample> samples = new ArrayList<>();
 
+  private List<VolumesChecked.StuckVolume> stuckVolumes = List.of();
   private final LoggedFaults faults = new LoggedFaults();
   private final HealTimes healTimes = new HealTimes();
   private final SortedMap<Integer, FaultSkipped> skippedFaultsById = new TreeMap<>();
@@ -185,6 +186,7 @@ public final class RunLog {
       case ClusterStartEnded end -> startsByClusterIndex.put(end.clusterIndex(), end);
       case ServerDescribed server ->
           serverFactsByClusterIndex.put(server.clusterIndex(), server.facts());
+      case VolumesChecked check -> stuckVolumes = check.stuckVolumes();
       case RecorderReplaced replacement -> recorderReplacements.add(replacement);
       case WorkerAssigned assignment -> workerAssignments.add(assignment);
       case CountsRecorded recorded -> counts.add(recorded);
@@ -477,6 +479,10 @@ public final class RunLog {
    */
   public Optional<Long> findHealElapsedMillis(int faultId) {
     return healTimes.findElapsedMillis(faultId);
+  }
+
+  public List<VolumesChecked.StuckVolume> getStuckVolumes() {
+    return stuckVolumes;
   }
 
   public List<FaultRecord> getStuckFaults() {

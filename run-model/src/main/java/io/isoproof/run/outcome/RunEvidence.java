@@ -5,6 +5,7 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunLog;
+import io.isoproof.run.log.VolumesChecked;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -73,8 +74,17 @@ public record RunEvidence(
         .map(FindingKind.FEW_FAULTS::createFinding)
         .ifPresent(findings::add);
     findStuckFaults(log.getStuckFaults(), log).ifPresent(findings::add);
+    log.getStuckVolumes().forEach(volume -> findings.add(describeStuckVolume(volume)));
     health.forEach(check -> check.toFinding().ifPresent(findings::add));
     return findings;
+  }
+
+  private static Finding describeStuckVolume(VolumesChecked.StuckVolume volume) {
+    return FindingKind.STUCK_FAULT
+        .createFinding(
+            "The volume of %s is stuck on agent %s: %s. Then run: %s"
+                .formatted(volume.node(), volume.agent(), volume.detail(), volume.undoCommand()))
+        .withNode(volume.node());
   }
 
   /** Returns whether {@code fault} ends stuck on a machine that is not lost. */

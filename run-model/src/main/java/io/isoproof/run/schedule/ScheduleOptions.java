@@ -90,6 +90,11 @@ public record ScheduleOptions(
         randomFaults.stream(), fixedFaults.stream().map(ScheduledFault::specification));
   }
 
+  /** Returns whether any fault needs the nodes to have volumes. */
+  public boolean usesVolumes() {
+    return streamFaults().map(FaultSpecification::kind).anyMatch(FaultTypes::requiresVolume);
+  }
+
   /** Returns whether any fault cuts worker processes from the recorders. */
   public boolean partitionsWorkers() {
     return streamFaults()

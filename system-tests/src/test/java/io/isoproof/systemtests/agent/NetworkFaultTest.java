@@ -8,10 +8,10 @@ import static io.isoproof.systemtests.agent.TestFaults.createPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.Link;
+import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.network.NftablesFilter;
 import io.isoproof.agent.os.Commands;
