@@ -261,7 +261,9 @@ class CellRunTest {
       assertThat(explanation.exitCode()).as("%s", explanation).isZero();
       assertThat(directory.resolve("bundle/README.md")).content().contains("in cluster c2");
       assertThat(directory.resolve("bundle/test.yaml")).content().contains("bug: stale-read");
-      assertThat(directory.resolve("bundle/timelines.txt")).content().contains("c2n");
+      assertThat(resolveCell(run, 1).directory().resolve("timelines.json"))
+          .content()
+          .contains("c2n1");
       assertThat(directory.resolve("bundle/logs/c2n1.log")).exists();
       awaitIdleAgents(1, 2);
     }

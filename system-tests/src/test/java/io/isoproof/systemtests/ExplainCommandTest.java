@@ -141,9 +141,10 @@ class ExplainCommandTest {
     }
     assertThat(runDirectory.resolve("recorders")).doesNotExist();
 
-    assertThat(runCommand(0, "explain", runDirectory, "-d", "bundle").lines()).hasSize(1);
+    Path proof = listFiles(runDirectory.resolve("proofs")).getFirst();
+    assertThat(runCommand(0, "explain", runDirectory, proof, "-d", "bundle").lines()).hasSize(1);
 
-    assertThat(directory.resolve("bundle/timelines.txt")).content().contains("  T1  ", "  T2  ");
+    assertThat(directory.resolve("bundle/timelines.txt")).content().contains("  T1  ", "append ");
     assertThat(directory.resolve("bundle/logs/n1.log")).isNotEmptyFile();
     assertThat(directory.resolve("bundle/test.yaml")).content().doesNotContain("fleet");
   }
