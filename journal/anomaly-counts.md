@@ -80,6 +80,21 @@ In a run of 2.5 million transactions under `strong-snapshot-isolation`, 1.7 mill
 Where every page does change, a count takes 10 ms a page on one core, or 220 s for a night. Touching each of its 44 million changed edges once takes 0.5 s, so no exact method meets
 the target there. Taking in that sweep costs about twice as much as the count.
 
+## Rare cycles in a long history
+
+A night counted 1 cycle where 7 were expected, so the count was compared with known numbers.
+
+| History | Planted | Counted |
+|---|---|---|
+| 360 million, `standard`, cold | 100 pairs, 50 of them lost updates | 100 and 50 |
+| 30 million, default shapes, live and cold | 100 firings of the reference store's `lost-update` | 96 cycles, and 3 keys with an `incompatible-order`, which give no edges |
+| 1 million, default shapes, `strong-snapshot-isolation` | 10 | 9, and now 10 |
+
+No pair was missed. The last row's missing cycle had 14 transactions. Its shortest form had a real-time edge, and no proof confirmed that type, so it was dropped. A page with few pairs is now searched without order edges first, and with
+eight times the budget.
+
+Counting no longer pauses until the seal. It follows the sweep's search, which now waits until the reads add no more edges, so a night counts while it records digests.
+
 ## What remains
 
 - Counting only the pairs whose edges have changed. A page's build knows them, but the old kinds of a pair need the number of copies of each

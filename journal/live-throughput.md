@@ -69,15 +69,65 @@ One AMD EPYC core for each checker, six replays at a time, with all files in mem
 **Neither fleet figure is reproduced.** The old version would catch up with 360 million in about 4 minutes here, not 9 to 12, and the catch-up gained only a tenth. The last replay has the shape of the run whose verdict took
 188 s, and the old version kept up with it. The fleet's slower cores, TLS, a page cache of 4 GiB and six clusters are all missing from the replay. So the growing pauses are a defect that could explain that run, and not its proven cause.
 
+## The default shapes, and a packed cell
+
+The generated history above has one shape, one cluster and perfectly ordered rows, and hid most of a real checker's cost. `bin/benchmark live --shapes` now simulates the workload's own generator, roles, lookahead,
+interleaved batches and outages. A cell of 33 clusters and 19,800 workers took 6.0 µs a transaction there and 56 s after the workload, as the fleet's did (4.8 µs, 54 s). A flight recording of a fleet's checker had the same profile.
+
+Its 1.1 million live keys cause most of that. They exceeded the heap for active keys, and each is read on nine nodes. Zipf's tail leaves appends unread for minutes, so the sweep adds edges to every page.
+
+Single runs of 36 million (cell) and 30 million (one cluster, 2,400 workers) on a loaded Xeon core. Shares are of the catch-up's profile.
+
+| Finding | Change | Its own gain |
+|---|---|---|
+| Evicting and restoring live keys took 12% of the cell's time. On a fleet it also wrote 250 bytes a transaction | Active keys may use a quarter of the heap beyond the budget's share | Under 2% remain. Full collections rose from 6 to 9% |
+| Pairing 60,000 open invocations every 32 blocks took 4% | Every 512 blocks | Under 1.5% |
+| Eight shards of process order each scanned all processes, and read a clock for each | As many shards as threads, and fewer clock reads | 2.6 to 1.9% |
+| The real-time cursor unpacked a row group for each start | It keeps the group's ends | Cell: 5.7 to 2.9% |
+| Most pages have a write skew, which six types each searched for | A short search for G2-item settles them | About 3 s of a cold check's 19 s of searching, from its counters |
+| The search discards nine of ten edges, each after a branch | `EdgeScanner` selects them without one | **None measured:** 9.5% before, 11.3% after with one cluster, and 4.2 and 3.8% in the cell. The loads dominate |
+| Late edges made a catching-up checker search each page three times | It searches a page when it is first built, and again 25 million ranks later | Cell: searches of built pages from 17.5 to 7.4%. One cluster: 102 to 80 s, with the next row |
+| Growing lists of queued edges were a quarter of all allocation, and reached the old generation | Reused arrays of 512 edges | Full collections from 8.6 to 6.6% |
+| Digests loaded each excluded key three times, in the order of the ranges | One pass for each partition | 3.8 to 2.4 s, and 10.9 s if a warm-up was running |
+| Each search during the sweep covered all pages, and so did one after each cluster's listing | One search, once the reads add no more edges | Lists and listing from 29 to 10 s |
+| Each listing matched all digests again | A match lasts while its range's sum is unchanged | About 1 s for each further listing, from the profile |
+| Each cluster with an incomplete key decoded the whole sweep, which explains a fleet's 54 s of rereads | One pass for all clusters, which skips blocks by their keys | Not timed alone |
+| Warm-ups took 12% of a fleet checker that was behind | At most 1% of the time | Not timed |
+
+On one dedicated EPYC core, in three alternating runs, as medians of CPU seconds. Old is b52a22fc, whose replay has no lagging nodes.
+
+| Replay | Version | Workload | Digests | Sweep | Listing | Final check |
+|---|---|---|---|---|---|---|
+| `standard`, 6 clusters, 4,800 workers, 32 million | Old | 35.6 | 1.1 | 3.0 | 0.2 | 1.7 |
+| | New | 32.4 | 0.7 | 2.0 | 0.3 | 1.8 |
+| Default shapes, 2,400 workers, 24 million | Old | 41.4 | 2.2 | 2.6 | 0.3 | 2.4 |
+| | New | 29.5 | 1.3 | 1.2 | 0.2 | 2.4 |
+| The cell, 12 million | Old | 31.1 | 5.6 | 4.8 | 4.1 | 4.9 |
+| | New | 23.0 | 1.2 | 3.9 | 2.5 | 4.1 |
+
+The new final check also stores the proofs' key timelines. Both include a pass for the plots, which a real run takes from its log.
+
+**The run of 188 s is still not reproduced on its own build.** Its shape costs 1.1 µs here, and a loaded core takes twice as long, against the 2.9 µs that 350,000 a second allow. The same mechanism does appear in the cell:
+a checker that is behind must catch up before it can give digests, and the searches that it postponed follow.
+
+With five uniformly chosen keys for each worker in place of `standard`, and without `random`, the cell has 135,000 live keys. With 24 million transactions on the loaded core, its digests took 0.9 s, the sweep's reads 3.2 s and its last search 2 s, instead of 2.4, 10 and 9 to 13 s.
+
+Rejected by estimate:
+- Predicting the edges of every idle key. About one indeterminate append a page is mispredicted, and a `long` transaction makes a page's result depend on the next hundred.
+- Keeping a page's result if real time implies each of its new edges. About ten a page are concurrent.
+
 ## Counts during the run
 
-A run with 33 clusters showed 83 cycles until its end, and then reported 7. The likely cause is the premature retirement above: two unread appends are predicted in rank order, and a wrong guess
-closes a cycle. The interim totals now omit every cycle through such a writer. A unit test has the smallest case; the run was not repeated.
+A run with 33 clusters showed 83 cycles until its end, and then reported 7. The progress line was the wrong one, by the evidence there is: in the simulated cell, the final count equals the number of lost updates.
+The likely cause is the premature retirement above: two unread appends are predicted in rank order, and a wrong guess closes a cycle. The interim totals now omit every cycle through such a writer, and a simulated cell showed
+at most 20 for a final 20. A fleet's cell has since gone from 9 to 7, which is unexplained.
 
 ## What remains
 
-- With 495,000 live keys, one rebuild and search of all their pages follows the last read: 3 s at 20 million transactions.
+- The catch-up of a night needs 0.67 µs a transaction, and takes 1.0 to 1.2 with the JVM's warm-up. With the default shapes, a transaction has 5.6 edges. The profile is flat: rules and archive 18 parts, decoding 12, building 9, searching 12.
+- One rebuild and search of every page that the sweep changes: 0.3 µs a transaction on the loaded core. On a 4 GiB machine, those pages come from the disk. A new cycle must pass through one of the few new edges that real time
+  does not imply, so a search from those alone would do.
+- A recent key's list is recorded and compared once for each node, at 0.8 µs each.
 - A dead worker's open invocations get their ranks at the seal, and rebuild the pages around its death. With two dead workers, the final check took 1.9 s instead of 0.5 s, before the supplementary timelines were clipped.
-- A recent key's list is recorded and compared once for each node.
 
 Wrong guess: that supplementary timelines occur only while a run starts, as they did on one machine.
