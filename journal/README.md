@@ -81,6 +81,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [A standby that is cut off](cut-off-standby.md)
 - [Many clusters in one run](many-clusters.md)
 - [Cells](cells.md)
+- [Packing machines: processes, cells, agents and the coordinator](placement.md)
 - [What saturates on a fleet](fleet-scale.md)
 - [Telling a failed JVM from an invalid history](launcher-exit-codes.md)
 

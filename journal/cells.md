@@ -4,7 +4,7 @@
 
 On 109 one-core machines, ten clusters ran at 42,000 transactions a second. On 974, 96 clusters ran at 44,000. Every recorder stores everything and had no idle time, and the coordinator's machine was 76% busy. So a large run is divided into runs of the first size.
 
-The default of 100 agents a cell is that first measurement. The limit of 60,000 a second is three quarters of the 80,000 at which a one-core recorder had no idle time. Neither was tuned.
+The default of 100 agents a cell is that first measurement. The limit of 60,000 a second was three quarters of the 80,000 at which a one-core recorder had no idle time, and was [raised later](placement.md#the-size-of-a-cell).
 
 ## Decisions
 
