@@ -212,6 +212,11 @@ final class DepthFirstSearch {
     edgeFilter = filter;
   }
 
+  /** Returns whether the listener has received a node of each cycle through {@code node}. */
+  boolean isFinished(long node) {
+    return marks.getMark(node) == NodeMarks.FINISHED;
+  }
+
   /** Returns whether the last search ran out of visits, even if it had found a cycle. */
   boolean hasExceededBudget() {
     return remainingVisits < 0;

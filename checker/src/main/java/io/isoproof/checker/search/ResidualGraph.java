@@ -58,6 +58,7 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
   private SearchPass pass;
   private CycleAutomaton automaton;
   private SearchFootprint footprint;
+  private long startVertex;
 
   /** {@code depthFirst} gives the root and the vertices of each search. */
   ResidualGraph(
@@ -68,15 +69,14 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
     this.graph = graph;
     this.timelines = timelines;
     this.depthFirst = depthFirst;
-    listedMarks = Stream.generate(() -> new NodeMarks(graph)).limit(2).toList();
+    pass = firstPass;
+ listedMarks = Stream.generate(() -> new NodeMarks(graph)).limit(2).toList();
     cursors =
         listedMarks.stream()
             .map(
                 marks ->
-                    new RealtimePredecessors(
-                        graph, timelines, marks, DepthFirstSearch.ALL_VERTICES))
+                    new RealtimePredecessors(graph, timelines, marks, rank -> mayBeOnCycle(packNode(rank, UNRESTRICTED))))
             .toList();
-    pass = firstPass;
     automaton = new CycleAutomaton(firstPass.type());
     footprint = new SearchFootprint(timelines.getMainTimeline(), 0, 0);
   }
@@ -118,7 +118,8 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
    * cycle itself need not do so. Call this from the listener of the depth-first search.
    */
   LongList findCycle(long node, Budget budget) {
-    listedMarks.forEach(NodeMarks::clear);
+    startVertex = getVertex(node);
+ listedMarks.forEach(NodeMarks::clear);
     cursors.forEach(RealtimePredecessors::reset);
     int maxNodeCount = Math.clamp(budget.remainingVisits, 1, budget.maxNodeCount);
     LongList walk =
@@ -135,7 +136,7 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
 
   private void listPredecessors(long node, LongList predecessors) {
     listStoredPredecessors(node, predecessors);
-    predecessors.removeIf((long other) -> !depthFirst.isInSubgraph(getVertex(other)));
+    predecessors.removeIf((long other) -> !depthFirst.isInSubgraph(getVertex(other)) || !mayBeOnCycle(other));
     int state = automaton.getStateAfterRealtime(getState(node));
     while (state != CycleAutomaton.REJECTED) {
       long other = cursors.get(state).findPredecessor(getVertex(node), depthFirst.getRoot());
@@ -146,6 +147,15 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
       footprint.includePage(graph.getPageIndex(getVertex(other)));
       predecessors.add(packNode(getVertex(other), state));
     }
+  }
+
+  /**
+   * The cycles through a finished node were removed when the depth-first search reported them. For
+   * G-single, the states of the two searches differ, and the unrestricted one includes the other.
+   */
+  private boolean mayBeOnCycle(long node) {
+    return getVertex(node) == startVertex
+        || !depthFirst.isFinished(ExampleFinder.getStartNode(pass.type(), node));
   }
 
   private void listStoredPredecessors(long node, LongList predecessors) {

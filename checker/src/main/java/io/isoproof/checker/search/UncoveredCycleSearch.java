@@ -1,5 +1,7 @@
 package io.isoproof.checker.search;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
 import io.isoproof.checker.count.AnomalyHistograms;
 import io.isoproof.checker.count.AnomalyPattern;
 import io.isoproof.checker.count.TransactionOrigins;
@@ -193,8 +195,9 @@ public final class UncoveredCycleSearch {
   }
 
   /**
-   * Pages whose searches reach far would repeat each other's work, so they are searched in groups,
-   * and at last together. Nothing is left to decide once every cluster has an uncovered cycle.
+   * Repeats the incomplete searches with larger budgets. Pages whose searches reach far would repeat
+   * each other's work, so they are searched in groups, and at last together. Nothing is left to
+   * decide once every cluster has an uncovered cycle.
    */
   private void searchIncompletePages(PageVersions versions) {
     BitSet openClusters = graph.getClusters().selectClusters();
@@ -202,19 +205,20 @@ public final class UncoveredCycleSearch {
     if (openClusters.isEmpty()) {
       return;
     }
-    Map<Integer, IntList> groupsByIndex = new TreeMap<>();
-    entriesByPage.forEach(
-        (page, entry) -> {
-          if (!entry.result().isComplete()) {
-            groupsByIndex
-                .computeIfAbsent(page / PAGES_PER_GROUP, _ -> new IntArrayList())
-                .add((int) page);
-          }
-        });
-    List<IntList> groups = List.copyOf(groupsByIndex.values());
+    List<IntList> groups = new ArrayList<>();
+    Map<Integer, IntList> farGroups = new TreeMap<>();
+    for (Map.Entry<Integer, PageEntry> entry : entriesByPage.entrySet()) {
+      int page = entry.getKey();
+      if (entry.getValue().result().reachesFar()) {
+        farGroups.computeIfAbsent(page / PAGES_PER_GROUP, _ -> new IntArrayList()).add(page);
+      } else if (!entry.getValue().result().isComplete()) {
+        groups.add(IntList.of(page));
+      }
+    }
+    groups.addAll(farGroups.values());
     List<Result> results = searchGroups(groups, visitsPerPage * PAGES_PER_GROUP, versions);
     IntList remainingPages = new IntArrayList();
-    for (int index = 0; index < groups.size(); index++) {
+    for (int index = 0; index < results.size(); index++) {
       if (results.get(index).reachesFar()) {
         remainingPages.addAll(groups.get(index));
       } else {
@@ -222,23 +226,39 @@ public final class UncoveredCycleSearch {
       }
     }
     if (!remainingPages.isEmpty()) {
-      groupResults.addAll(searchGroups(List.of(remainingPages), Long.MAX_VALUE, versions));
+      remainingPages.sort(null);
+      List<Result> lastResults = searchGroups(List.of(remainingPages), Long.MAX_VALUE, versions);
+      if (lastResults.isEmpty()) {
+        groupResults.clear();
+      }
+      groupResults.addAll(lastResults);
     }
   }
 
+  /**
+   * Returns no result if a group exceeds the budget of its breadth-first searches. The whole search
+   * then stays incomplete, so the remaining groups are skipped.
+   */
   private List<Result> searchGroups(
       List<IntList> groups, long depthFirstBudget, PageVersions versions) {
-    return pool.mapInputs(
-        groups,
-        (worker, pages) ->
-            removers
-                .get(worker)
-                .searchPages(
-                    pages,
-                    passes,
-                    depthFirstBudget,
-                    createBudget(EXTRA_GROUP_VISITS_PER_ROW + (long) VISITS_PER_ROW * pages.size()),
-                    versions));
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    List<Optional<Result>> results =
+        pool.mapInputs(
+            groups,
+            (worker, pages) -> {
+              if (hasFailed.get()) {
+                return Optional.empty();
+              }
+              ResidualGraph.Budget budget =
+                  createBudget(EXTRA_GROUP_VISITS_PER_ROW + (long) VISITS_PER_ROW * pages.size());
+              Result result =
+                  removers.get(worker).searchPages(pages, passes, depthFirstBudget, budget, versions);
+              if (budget.isExceeded()) {
+                hasFailed.set(true);
+              }
+              return Optional.of(result);
+            });
+    return hasFailed.get() ? List.of() : results.stream().map(Optional::orElseThrow).toList();
   }
 
   private ResidualGraph.Budget createBudget(long visitsPerRow) {

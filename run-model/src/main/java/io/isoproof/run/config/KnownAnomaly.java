@@ -1,5 +1,6 @@
 package io.isoproof.run.config;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.isoproof.checker.count.AnomalyPattern;
@@ -47,15 +48,14 @@ public record KnownAnomaly(
     return getPattern().formatName() + (fault == null ? "" : " at " + fault);
   }
 
-  /** Returns the line for a test file. {@code issue} must be a plain YAML scalar. */
+  /** Returns the line for a test file. A JSON string is a YAML scalar with the same value. */
   public String formatYaml() {
     return "- {type: %s,%s%s max-rate: %s, issue: %s}"
         .formatted(
             type,
             edgeKinds.isEmpty() ? "" : " edge-kinds: [" + String.join(", ", edgeKinds) + "],",
             fault == null ? "" : " fault: " + fault + ",",
-            formatRate(maxRate),
-            issue);
+            formatRate(maxRate), issue.matches("(?!NULL$)[A-Z][A-Z0-9-]*") ? issue : new TextNode(issue));
   }
 
   /** Returns {@code rate} without an exponent. */

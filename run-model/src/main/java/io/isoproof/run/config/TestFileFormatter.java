@@ -117,7 +117,8 @@ public final class TestFileFormatter {
     addWorkload();
     addHealth();
     addTimeouts();
-    if (isRerun && settings.fleet() != null) {
+ addKnownAnomalies();
+ if (isRerun && settings.fleet() != null) {
       addFleet(settings.fleet());
     }
     if (isRerun) {
@@ -128,6 +129,13 @@ public final class TestFileFormatter {
     extent.faults.forEach(
         fault -> text.append(ScheduleFormatter.formatFault(fault, /* namesCluster= */ false)));
     return text.toString();
+  }
+
+  private void addKnownAnomalies() {
+    if (!configuration.knownAnomalies().isEmpty()) {
+      addLine(KnownAnomalyParser.SECTION + ":");
+      configuration.knownAnomalies().forEach(known -> addLine("  " + known.formatYaml()));
+    }
   }
 
   private void addFleet(LocalSettings.FleetSection fleet) {

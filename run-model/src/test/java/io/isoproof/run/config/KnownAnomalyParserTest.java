@@ -1,5 +1,7 @@
 package io.isoproof.run.config;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,13 +21,15 @@ class KnownAnomalyParserTest {
   private TestConfiguration parseDeclarations(String model, String declarations)
       throws IOException {
     String text = "consistency-models: [%s]%nknown-anomalies:%n%s".formatted(model, declarations);
-    return new TestFileParser()
-        .parseTestFile(Files.writeString(directory.resolve("test.yaml"), text))
-        .configuration();
+    return parseFile(text).configuration();
+  }
+
+  private TestFile parseFile(String text) throws IOException {
+    return new TestFileParser().parseTestFile(Files.writeString(directory.resolve("test.yaml"), text));
   }
 
   @Test
-  void parsesDeclarationsInTheirOrderAndPassesThemToCells() throws IOException {
+  void parsesDeclarationsInTheirOrderAndPassesThemToRerunsAndCells() throws IOException {
     TestConfiguration test =
         parseDeclarations(
             "snapshot-isolation",
@@ -48,14 +52,17 @@ class KnownAnomalyParserTest {
                 null,
                 0.002,
                 "https://bugs.example/3"));
+    String rerun = TestFileFormatter.formatTest(test, 0, parseFile("").localSettings(), Map.of(), List.of());
+    assertThat(parseFile(rerun).configuration().knownAnomalies()).isEqualTo(test.knownAnomalies());
     assertThat(new CellConfiguration(test, 0, 1, List.of()).createConfiguration().knownAnomalies())
         .isEqualTo(test.knownAnomalies());
   }
 
-  @Test
-  void parsesTheLineThatAReportPrints() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"ISSUE", "NULL", "a: b, #1 {\"c\"}"})
+  void parsesTheLineThatAReportPrints(String issue) throws IOException {
     KnownAnomaly declaration =
-        new KnownAnomaly(AnomalyType.G_SINGLE, List.of("rw", "ww"), "crash", 2e-8, "ISSUE");
+        new KnownAnomaly(AnomalyType.G_SINGLE, List.of("rw", "ww"), "crash", 2e-8, issue);
 
     assertThat(parseDeclarations("serializable", declaration.formatYaml()).knownAnomalies())
         .containsExactly(declaration);
