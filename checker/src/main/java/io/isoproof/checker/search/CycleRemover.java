@@ -142,7 +142,7 @@ final class CycleRemover {
     private final PageVersions versions;
     private final SearchFootprint footprint;
     private final DirectEdges mainEdges;
-    private final List<Cycle> pairs = new ArrayList<>();
+    private final Map<Integer, List<Cycle>> pairsByPage = new HashMap<>();
     private final Map<Category, LongList> writersByCategory = new LinkedHashMap<>();
     private final Map<ExampleKey, Example> examples = new LinkedHashMap<>();
 
@@ -169,8 +169,9 @@ final class CycleRemover {
     }
 
     Result runPasses(List<SearchPass> passes, long depthFirstBudget) {
-      residual.startPass(passes.getFirst(), footprint);
-      pageIndexes.forEach(this::collectPairs);
+      residual.startPass(passes.getFirst(), footprint, _ -> {});
+      // Every pair is classified, even if it shares an edge with another cycle.
+      pageIndexes.forEach(page -> listPairs(page).forEach(this::recordCycle));
       boolean reachesFar = false;
       for (SearchPass pass : passes) {
         if (!reachesFar && !budget.isExceeded() && !isSettled(pass)) {
@@ -182,18 +183,32 @@ final class CycleRemover {
           writersByCategory, examples, footprint, reachesFar, !reachesFar && !budget.isExceeded());
     }
 
-    /** Every pair is classified, even if it shares an edge with another cycle. */
-    private void collectPairs(int pageIndex) {
-      pairCounter.countPage(
+    private List<Cycle> listPairs(int pageIndex) {
+      return pairsByPage.computeIfAbsent(
           pageIndex,
-          mainEdges,
-          (_, source, target, _) ->
-              classifyCycle(LongList.of(source, target), 0)
-                  .ifPresent(
-                      pair -> {
-                        pairs.add(pair);
-                        recordCycle(pair);
-                      }));
+          _ -> {
+            List<Cycle> pairs = new ArrayList<>();
+            footprint.includePage(pageIndex);
+            if (!graph.isAuxiliary(graph.getPage(pageIndex).getBaseVertex())) {
+              pairCounter.countPage(
+                  pageIndex,
+                  mainEdges,
+                  (_, source, target, _) ->
+                      classifyCycle(LongList.of(source, target), 0).ifPresent(pairs::add));
+            }
+            return pairs;
+          });
+    }
+
+    /** The pairs of later pages would otherwise lead a search through the rest of the history. */
+    private void removePairs(int pageIndex, SearchPass pass) {
+      boolean isRecorded = pageIndexes.contains(pageIndex);
+      for (Cycle pair : listPairs(pageIndex)) {
+        if ((pair.patternBits() & pass.patternBits()) != 0
+            || (pair.patternBits() == 0 && isRecorded)) {
+          removeEdge(pair);
+        }
+      }
     }
 
     /** Returns whether a larger graph is acyclic without the edges that this pass may remove. */
@@ -210,13 +225,8 @@ final class CycleRemover {
 
     /** Returns false if the depth-first search exceeds {@code depthFirstBudget}. */
     private boolean runPass(SearchPass pass, long depthFirstBudget) {
-      residual.startPass(pass, footprint);
+      residual.startPass(pass, footprint, page -> removePairs(page, pass));
       removals = new LongOpenHashSet();
-      for (Cycle pair : pairs) {
-        if (pair.patternBits() == 0 || (pair.patternBits() & pass.patternBits()) != 0) {
-          removeEdge(pair);
-        }
-      }
       depthFirst.searchPages(
           CycleTypes.getSearchedType(pass.type()),
           pageIndexes,

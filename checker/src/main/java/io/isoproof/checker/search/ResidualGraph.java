@@ -1,5 +1,7 @@
 package io.isoproof.checker.search;
 
+import java.util.function.IntConsumer;
+import java.util.BitSet;
 import static io.isoproof.checker.search.CycleAutomaton.RESTRICTED;
 import static io.isoproof.checker.search.CycleAutomaton.UNRESTRICTED;
 import static io.isoproof.checker.search.CycleAutomaton.getState;
@@ -59,6 +61,8 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
   private CycleAutomaton automaton;
   private SearchFootprint footprint;
   private long startVertex;
+  private final BitSet enteredPages = new BitSet();
+  private IntConsumer pageListener = _ -> {};
 
   /** {@code depthFirst} gives the root and the vertices of each search. */
   ResidualGraph(
@@ -81,8 +85,15 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
     footprint = new SearchFootprint(timelines.getMainTimeline(), 0, 0);
   }
 
-  /** Restores all removed edges. {@code newFootprint} receives the pages that are read. */
-  void startPass(SearchPass newPass, SearchFootprint newFootprint) {
+  /**
+   * Restores all removed edges.
+   *
+   * @param newFootprint receives the pages that are read
+   * @param newListener receives each page before the first edge into it is tested
+   */
+  void startPass(SearchPass newPass, SearchFootprint newFootprint, IntConsumer newListener) {
+    pageListener = newListener;
+    enteredPages.clear();
     pass = newPass;
     automaton = new CycleAutomaton(newPass.type());
     footprint = newFootprint;
@@ -98,6 +109,11 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
   public boolean includesEdge(long source, long target, int kind) {
     if (!pass.allowsKind(kind)) {
       return false;
+    }
+    int pageIndex = graph.getPageIndex(target);
+    if (!enteredPages.get(pageIndex)) {
+      enteredPages.set(pageIndex);
+      pageListener.accept(pageIndex);
     }
     LongSet removedSources = removedSourcesByTarget.get(target);
     return removedSources == null || !removedSources.contains(source);

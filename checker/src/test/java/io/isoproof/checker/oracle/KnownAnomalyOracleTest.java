@@ -65,9 +65,13 @@ class KnownAnomalyOracleTest {
         CheckOptions.forModels(model)
             .withAllModels(random.nextBoolean())
             .withThreadCount(random.nextInt(1, 3));
-    CheckResult plain = Checker.check(new InMemoryHistory(history), options);
     DirectGraph graph = new DirectGraph(history);
     List<Cycle> cycles = graph.listCycles(model.getForbiddenAnomalies());
+    // A check takes far longer than the oracle, and one cycle can hide nothing.
+    if (cycles.size() < 2 && random.nextInt(16) != 0) {
+      return;
+    }
+    CheckResult plain = Checker.check(new InMemoryHistory(history), options);
     List<AnomalyPattern> patterns = drawPatterns(cycles, plain, random);
 
     CheckResult result =
