@@ -1,7 +1,5 @@
 package io.isoproof.checker.search;
 
-import java.util.function.IntConsumer;
-import java.util.BitSet;
 import static io.isoproof.checker.search.CycleAutomaton.RESTRICTED;
 import static io.isoproof.checker.search.CycleAutomaton.UNRESTRICTED;
 import static io.isoproof.checker.search.CycleAutomaton.getState;
@@ -18,7 +16,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -74,12 +74,16 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
     this.timelines = timelines;
     this.depthFirst = depthFirst;
     pass = firstPass;
- listedMarks = Stream.generate(() -> new NodeMarks(graph)).limit(2).toList();
+    listedMarks = Stream.generate(() -> new NodeMarks(graph)).limit(2).toList();
     cursors =
         listedMarks.stream()
             .map(
                 marks ->
-                    new RealtimePredecessors(graph, timelines, marks, rank -> mayBeOnCycle(packNode(rank, UNRESTRICTED))))
+                    new RealtimePredecessors(
+                        graph,
+                        timelines,
+                        marks,
+                        rank -> mayBeOnCycle(packNode(rank, UNRESTRICTED))))
             .toList();
     automaton = new CycleAutomaton(firstPass.type());
     footprint = new SearchFootprint(timelines.getMainTimeline(), 0, 0);
@@ -135,7 +139,7 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
    */
   LongList findCycle(long node, Budget budget) {
     startVertex = getVertex(node);
- listedMarks.forEach(NodeMarks::clear);
+    listedMarks.forEach(NodeMarks::clear);
     cursors.forEach(RealtimePredecessors::reset);
     int maxNodeCount = Math.clamp(budget.remainingVisits, 1, budget.maxNodeCount);
     LongList walk =
@@ -152,7 +156,8 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
 
   private void listPredecessors(long node, LongList predecessors) {
     listStoredPredecessors(node, predecessors);
-    predecessors.removeIf((long other) -> !depthFirst.isInSubgraph(getVertex(other)) || !mayBeOnCycle(other));
+    predecessors.removeIf(
+        (long other) -> !depthFirst.isInSubgraph(getVertex(other)) || !mayBeOnCycle(other));
     int state = automaton.getStateAfterRealtime(getState(node));
     while (state != CycleAutomaton.REJECTED) {
       long other = cursors.get(state).findPredecessor(getVertex(node), depthFirst.getRoot());

@@ -1,7 +1,5 @@
 package io.isoproof.checker.search;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Optional;
 import io.isoproof.checker.count.AnomalyHistograms;
 import io.isoproof.checker.count.AnomalyPattern;
 import io.isoproof.checker.count.TransactionOrigins;
@@ -21,8 +19,10 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /**
@@ -195,9 +195,9 @@ public final class UncoveredCycleSearch {
   }
 
   /**
-   * Repeats the incomplete searches with larger budgets. Pages whose searches reach far would repeat
-   * each other's work, so they are searched in groups, and at last together. Nothing is left to
-   * decide once every cluster has an uncovered cycle.
+   * Repeats the incomplete searches with larger budgets. Pages whose searches reach far would
+   * repeat each other's work, so they are searched in groups, and at last together. Nothing is left
+   * to decide once every cluster has an uncovered cycle.
    */
   private void searchIncompletePages(PageVersions versions) {
     BitSet openClusters = graph.getClusters().selectClusters();
@@ -252,7 +252,9 @@ public final class UncoveredCycleSearch {
               ResidualGraph.Budget budget =
                   createBudget(EXTRA_GROUP_VISITS_PER_ROW + (long) VISITS_PER_ROW * pages.size());
               Result result =
-                  removers.get(worker).searchPages(pages, passes, depthFirstBudget, budget, versions);
+                  removers
+                      .get(worker)
+                      .searchPages(pages, passes, depthFirstBudget, budget, versions);
               if (budget.isExceeded()) {
                 hasFailed.set(true);
               }

@@ -1,8 +1,8 @@
 package io.isoproof.run.config;
 
-import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.isoproof.checker.count.AnomalyPattern;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
@@ -55,7 +55,8 @@ public record KnownAnomaly(
             type,
             edgeKinds.isEmpty() ? "" : " edge-kinds: [" + String.join(", ", edgeKinds) + "],",
             fault == null ? "" : " fault: " + fault + ",",
-            formatRate(maxRate), issue.matches("(?!NULL$)[A-Z][A-Z0-9-]*") ? issue : new TextNode(issue));
+            formatRate(maxRate),
+            issue.matches("(?!NULL$)[A-Z][A-Z0-9-]*") ? issue : new TextNode(issue));
   }
 
   /** Returns {@code rate} without an exponent. */

@@ -117,8 +117,8 @@ public final class TestFileFormatter {
     addWorkload();
     addHealth();
     addTimeouts();
- addKnownAnomalies();
- if (isRerun && settings.fleet() != null) {
+    addKnownAnomalies();
+    if (isRerun && settings.fleet() != null) {
       addFleet(settings.fleet());
     }
     if (isRerun) {

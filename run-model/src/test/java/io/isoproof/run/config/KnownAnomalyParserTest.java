@@ -1,7 +1,5 @@
 package io.isoproof.run.config;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,10 +8,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KnownAnomalyParserTest {
   @TempDir private Path directory;
@@ -25,7 +25,8 @@ class KnownAnomalyParserTest {
   }
 
   private TestFile parseFile(String text) throws IOException {
-    return new TestFileParser().parseTestFile(Files.writeString(directory.resolve("test.yaml"), text));
+    return new TestFileParser()
+        .parseTestFile(Files.writeString(directory.resolve("test.yaml"), text));
   }
 
   @Test
@@ -52,7 +53,8 @@ class KnownAnomalyParserTest {
                 null,
                 0.002,
                 "https://bugs.example/3"));
-    String rerun = TestFileFormatter.formatTest(test, 0, parseFile("").localSettings(), Map.of(), List.of());
+    String rerun =
+        TestFileFormatter.formatTest(test, 0, parseFile("").localSettings(), Map.of(), List.of());
     assertThat(parseFile(rerun).configuration().knownAnomalies()).isEqualTo(test.knownAnomalies());
     assertThat(new CellConfiguration(test, 0, 1, List.of()).createConfiguration().knownAnomalies())
         .isEqualTo(test.knownAnomalies());
