@@ -90,3 +90,7 @@ A JDBC program without Isoproof agrees. On `mariadbd --no-defaults` 10.11.19, 16
 - **The canary is compared by content.** In a test, an append that was never synced came back as NUL bytes: ext4 had committed the new length alone.
 - **Space is reserved after `mkfs.ext4`,** and only if it is free: a failed `fallocate` takes all free space for a moment. A kept image is trimmed only when its run is finished, because a node that cannot get its space back in a `heal` would fail `node-exits`.
 - **`skipped-fsync` is a seccomp filter** on the thread that writes the Raft log. Ratis's "unsafe flush" still syncs a moment later, so by its design it would lose a write only in a race. A filter on the whole process would also hit RocksDB, whose corruption gives an exit and no proof.
+
+## A stuck volume in the outcome
+
+Volumes are released after the verdict, because that decides whether the data is deleted. A volume that another program kept open was therefore only printed. Changing the stored results afterwards would make them differ from `isoproof check`, which sees only the sealed log. Instead each agent releases and mounts its volumes once after the final stop, and the coordinator logs the failures before the seal. A file that is opened after that check is still only printed.

@@ -38,7 +38,12 @@ public record Machine(
     for (FaultType type : FaultTypes.BUILT_IN) {
       networkProblem
           .filter(_ -> type instanceof LinkFaultType)
-          .or(type::findMissingRequirement)
+          .or(
+              () ->
+                  // Asking the kernel for queues is slow, so only a run that needs them does it.
+                  FaultTypes.requiresQueue(type.getName())
+                      ? Optional.ofNullable(missing.get(FaultTypes.PACKET_LOSS.getName()))
+                      : type.findMissingRequirement())
           .ifPresent(reason -> missing.put(type.getName(), reason));
     }
 

@@ -2,6 +2,7 @@ package io.isoproof.agent.custom;
 
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.config.RunDirectory;
+import io.isoproof.agent.network.PacketQueue;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.CustomFaults;
 import io.isoproof.agent.protocol.RunAssignment;
@@ -26,6 +27,7 @@ public final class CustomFaultHost implements FaultTargets {
   private final PluginSettings settings;
   private final RunDirectory runDirectory;
   private final Map<String, GuardedFaultType> typesByKind = new TreeMap<>();
+  private final Optional<String> queueProblem;
 
   /** A kind that neither the plugin nor a jar defines is one of the user's commands. */
   public CustomFaultHost(AgentConfiguration configuration, PluginSettings settings) {
@@ -34,6 +36,7 @@ public final class CustomFaultHost implements FaultTargets {
     RunAssignment run = settings.getPublicAssignment();
     runDirectory = configuration.resolveRunDirectory(run.runId());
     CustomFaults faults = run.customFaults();
+    queueProblem = faults.usesQueues() ? PacketQueue.findProblem() : Optional.empty();
     if (faults.effectsByKind().isEmpty()) {
       return;
     }
@@ -70,6 +73,7 @@ public final class CustomFaultHost implements FaultTargets {
     return run.findNode(node)
         .flatMap(found -> settings.findUpgradeProblem(run.computeClusterIndex(found)))
         .map(reason -> describeProblem("upgrade", reason))
+        .or(() -> queueProblem.map(reason -> describeProblem("delay and bandwidth", reason)))
         .or(() -> findCustomProblem(node));
   }
 

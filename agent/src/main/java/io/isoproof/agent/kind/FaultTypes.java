@@ -40,6 +40,11 @@ public final class FaultTypes {
     return findBuiltInType(kind).filter(VolumeFault.class::isInstance).isPresent();
   }
 
+  /** Returns whether a fault of {@code kind} holds packets in a queue of the kernel. */
+  public static boolean requiresQueue(String kind) {
+    return kind.equals(DELAY.getName()) || kind.equals(BANDWIDTH.getName());
+  }
+
   public static Optional<FaultType> findBuiltInType(String kind) {
     return BUILT_IN.stream().filter(type -> type.getName().equals(kind)).findFirst();
   }

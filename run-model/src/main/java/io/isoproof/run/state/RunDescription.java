@@ -55,7 +55,14 @@ public record RunDescription(String runId, TestConfiguration configuration, Plac
         .filter(fault -> FaultTypes.findBuiltInType(fault.kind()).isEmpty())
         .forEach(fault -> effectsByKind.put(fault.kind(), fault.effect()));
     return new CustomFaults(
-        effectsByKind, configuration.timeouts().heal(), listUpgradeVersions(schedule));
+        effectsByKind,
+        configuration.timeouts().heal(),
+        listUpgradeVersions(schedule),
+        configuration
+            .faults()
+            .streamFaults()
+            .map(FaultSpecification::kind)
+            .anyMatch(FaultTypes::requiresQueue));
   }
 
   /** Returns the versions of the upgrades in {@code schedule}, by cluster index. */
