@@ -15,10 +15,11 @@
 | An erasure that is interrupted | The undo completes it. After a reboot, the volume may not be mounted then, and a repeated undo could erase a node that has rejoined | A file beside the node's record, which the next launch reads |
 | Sharded MongoDB | An append for each shard, which needs the plugin to name a key on it | Refused |
 
-## What the simulator and the reviews of the code found
+## What the simulator and a reading of the code found
 
 - A removal counted only the other open removals against the minority. A wiped node whose machine was then lost left its fault healed, and the next fault removed a second node of three (1 of 150 schedules). Lost nodes now count.
 - No heal waits for a node that has never been ready, so such a node stayed removed without being counted (1 of 1,500 schedules). It is now no target.
+- A machine that was lost during its node's rejoin ended the wait, and the node no longer counted as down when the machine returned (2 of 2,000 schedules). The fault now stays open, as stuck on a lost machine.
 - MongoDB's undo needs a primary. A removal that is stuck at the end of a run could never be undone, and would have made its agent refuse every later run. Once the run is finished, the agent now drops it; the results still list it.
 
 ## The reference store

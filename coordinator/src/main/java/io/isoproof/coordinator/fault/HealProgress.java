@@ -152,6 +152,9 @@ final class HealProgress {
    */
   void checkNodes(long faultFreeMillis, Set<String> heldNodes) {
     recoveryMillis += faultFreeMillis;
+    if (fault.removesNodes()) {
+      reopenOnLostMachines();
+    }
     problemByUnreadyNode.clear();
     for (String node :
         listTargetNodes(
@@ -169,6 +172,20 @@ final class HealProgress {
     problemByUnreadyNode.keySet().stream()
         .filter(this::hasMissedRecovery)
         .forEach(overdueNodes::add);
+  }
+
+  /** A node that was lost before it had rejoined still counts as down if its machine returns. */
+  private void reopenOnLostMachines() {
+    addAgents(
+        listTargetNodes(
+                agent ->
+                    faultAgents.contains(agent)
+                        && !unhealedAgents.containsKey(agent)
+                        && effects.isMachineLost(agent))
+            .stream()
+            .filter(node -> !overdueNodes.contains(node) && pollRecovery(node).isPresent())
+            .map(this::getAgent)
+            .toList());
   }
 
   private Optional<String> pollRecovery(String node) {

@@ -228,6 +228,12 @@ class MembershipSimulationTest {
     assertThat(runSchedule(5_000_963)).doesNotStartWith("seed");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {6_000_124, 6_000_333})
+  void nodeThatIsLostBeforeItHasRejoinedIsAwaitedWhenItReturns(long seed) {
+    assertThat(runSchedule(seed)).startsWith("VALID");
+  }
+
   /** Returns the outcome, or the seed and its violation. */
   private static String runSchedule(long seed) {
     Simulator simulator = new Simulator(seed);
