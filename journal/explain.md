@@ -37,6 +37,8 @@ The guess was that reading the key dictionaries would dominate. It was a fifth: 
 
 Half of the first profile was `Long.toString`: a negative key, and any key of the live checker's history, was compared by its name. A sixth saved each block's row order, which a scan of keys does not need. Without both, the CPU time fell from 23 s to 15.5 s on the loaded machine. They were not timed separately.
 
+With 360 million generated transactions and five logs of 0.9 GB, all in memory, three calls took 19.5, 14.0 and 8.8 s, with 21 s of CPU each, on 17 cores of a machine with a load average of about 100. The bundle had 3.2 MB, and none of the secrets planted in the logs. The aim of 10 s is not shown: no quiet machine was measured, nor a cold disk. A fleet's bundle reads no history.
+
 ## Checks
 
 | Test | Seeds | In each bundle's logs |
