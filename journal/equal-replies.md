@@ -26,7 +26,7 @@ A loop alone on one core, in ns for each list:
 | Hashing | 158 | 119 with two lists at a time; 101 with 256, transposed for AVX-512 (140 with AVX2) | Not built |
 | Copying and comparing the reply's bytes | | 3 | **Chosen** |
 
-Tuning both loops would have saved 44% at most. But nine replicas send the same bytes, and equal bytes decode to equal lists. So the client offers its raw reply, and the worker keeps a 64-bit CRC of each reply that has matched its
+Tuning both loops would have saved 43% at most. But nine replicas send the same bytes, and equal bytes decode to equal lists. So the client offers its raw reply, and the worker keeps a 64-bit CRC of each reply that has matched its
 range's digest. A later reply with that length and CRC is recorded as the digest. Any other reply is decoded and hashed as before. Every node still reads and sends every key.
 
 - **Fingerprints, not bytes.** A cache of decoded lists needs no new API, but takes 500 KB a range. A node that falls behind would miss it, and fall further behind. Rejected on paper.
@@ -43,7 +43,7 @@ A follower has served no client before the sweep. Its 3,500 requests took 420 µ
 | Reading the oldest keys in the settle time | Rejected: a loss that the database applies in that time would be missed |
 | A blocking socket on a port of its own, with the classes that Raft has already warmed | **Chosen** |
 
-The node also copies adjacent lists of a page at once, instead of wrapping each. That took its own Java code from 3.1 to 2.1 s.
+The node also copies adjacent lists of a page at once, instead of wrapping each. That took its own Java code from 3.3 to 2.2 s.
 
 ## The limit now
 

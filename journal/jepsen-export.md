@@ -95,7 +95,7 @@ for a search, and an older segment is searched as before. **Wrong guess** above:
 | With the bounds | 2.0; 2.0; 2.1 | 3.3; 3.5; 3.4 |
 | Also only C1 | 2.7; 2.7 | 4.5; 4.4 |
 
-**What stands in the way of 2 s.** The JVM's start takes 0.5 s, and the compilers most of the 8 CPU seconds. In the export of two keys, 40% of the other samples build the timeline from all clock samples of the run. That part grows with the
+**What stands in the way of 2 s.** The JVM's start takes 0.5 s, and the compilers most of the 8 CPU seconds. In the export of two keys, a third of the other samples build the timeline from all clock samples of the run. That part grows with the
 run's duration, and the order of an export needs it. A timeline of the selected blocks alone would be sound, but was not built. A window also decodes each block with an append that it has read, and cold keys live for minutes.
 
 ## Import and check of EDN
@@ -114,4 +114,4 @@ The target of half is missed. On 7 cores or more, that file was already compiled
 21%, and larger batches pack more columns with them. The check's largest method has 9%.
 
 A shift now replaces those two operations if a column's mask is contiguous. An import of 917,000 transactions in 407 MB went from 18.8, 18.2 and 18.1 to 16.5, 15.8 and 16.6 CPU seconds.
-Columns of bit fields still spend 14% there, and parsing has 34%, with no method above 6%.
+Columns of bit fields still spend up to 16% there, and parsing has 34%, with no method above 6%.
