@@ -45,6 +45,17 @@ A follower has served no client before the sweep. Its 3,500 requests took 420 µ
 
 The node also copies adjacent lists of a page at once, instead of wrapping each. That took its own Java code from 3.3 to 2.2 s.
 
+## Result
+
+`bin/benchmark sweep --nodes 9` (127 million reads) on a dedicated 32-core machine, alternately. Other changes lie between these commits too.
+
+| Commit | Sweep, s | CPU s: each of nine nodes; four workers; five recorders | µs a read |
+|---|---|---|---|
+| `01060eb8` | 8.9; 9.1; 8.1 | 8.6 to 10.9; 23 to 26; 4.6 to 5.9 | 1.6 |
+| `808e47d6` | 4.5; 4.4; 4.8 | 4.1 to 4.7; 14 to 18; 4.2 to 4.8 | 1.0 |
+
+Four worker processes with four carrier threads each kept 27 cores busy. All of the benchmark's JVMs are new, whereas a night's workers and recorders have compiled their recording path.
+
 ## The limit now
 
 | For one read | Least, µs | Measured on the shared Xeon, µs | The difference |

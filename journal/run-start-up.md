@@ -38,9 +38,22 @@ the machine's memory. The two archives have 138 MB unpacked.
 A packaged run could start no node. Once an installation has moved, the classes of its archive have no code source, from which the agent
 took the monitor's class path. It now uses the class's resource URL.
 
+## Nodes beside the recorders
+
+`--duration 10s --set faults=none` on a dedicated 32-core machine, alternately. Seconds; other changes lie between these commits too.
+
+| | Command, supervisor, coordinator | Recorders | Nodes and workers | To the workload | Final stop | From its end to the exit |
+|---|---|---|---|---|---|---|
+| `01060eb8` | 2.1 to 2.2 | 1.9 to 2.0 | 1.6 to 1.8 | 5.7; 5.8; 5.9 | 0.45 to 0.47 | 4.7; 4.6; 4.7 |
+| `808e47d6` | 2.4 to 2.5 | 1.7 to 1.8 | 0.9 to 1.0 | 5.1; 5.0; 5.2 | 0.15 to 0.20 | 4.7; 4.4; 4.4 |
+
+- **A local run's first coordinator starts the nodes before it has an epoch:** 0.8 s. **Wrong guess:** 1.8 s. A worker process needs its stream from the log, and is now the last to start. A fleet keeps the old order, because it would leave the nodes running if its recorders never started.
+- **`-Xms64m` for the recorders:** ZGC committed its whole first gigabyte before the first class, which takes 0.5 s on the shared Xeon (`java -version`). On this machine the stage gained 0.2 s, with the nodes beside it.
+- **SIGTERM ends a reference node at once:** 0.3 s of every verdict. HotSpot's exit waits 300 ms for any thread in a system call. `-Xrs` does the same, but leaves an attach socket in `/tmp` for each start.
+- The first stage lost 0.3 s between these commits. The cause was not looked for.
+
 ## What stands in the way
 
-Both targets are missed. On five cores with archives, the stages take 1.4 s (the command, whose picocli classes are too old for an archive), 0.9 s
-(supervisor, coordinator and agent), 2.5 s (recorders) and 3.2 s (nodes and their election). Starting the nodes beside the recorders would
-remove up to 2.5 s there, and 1.8 s on 32 cores; it was not tried. The end has 0.6 s of healing, 2 s of settling, 0.7 s of reads, 0.5 s to stop the nodes, 1.3 s to seal and check, and
-0.7 s to exit.
+Both targets are missed. The start is a chain of five JVMs: the command, the supervisor, the coordinator, a recorder and a worker. By the times of their class loads, each spends about 0.25 s in picocli, whose classes are too old for
+an archive, and about 0.3 s in Jackson's introspection. The end has 0.4 s of healing and clock samples, 2.2 s of settling, 0.4 s of reads, 0.3 s to list incomplete keys, 0.2 s to stop the nodes, 0.3 s to seal and check, and 0.6 s to
+exit, half of which is the checker's JVM waiting for its threads.
