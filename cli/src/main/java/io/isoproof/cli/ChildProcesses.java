@@ -121,11 +121,14 @@ final class ChildProcesses {
 
   /** Killing the nodes too would be a fault that the test has not planned. */
   private void killControlProcesses(ProcessTree child) throws IOException {
-    List<ProcessEntry> table = ProcessEntry.readAll();
-    List<ProcessEntry> controlProcesses =
-        table.stream().filter(entry -> child.isRoot(entry) || isCoordinator(entry)).toList();
-    survivors.addAll(ProcessSet.selectTrees(table, controlProcesses::contains));
-    ProcessSet.killProcesses(controlProcesses.reversed());
+    // A process that is being killed can still start another.
+    while (child.isRootAlive() || hasCoordinator()) {
+      List<ProcessEntry> table = ProcessEntry.readAll();
+      List<ProcessEntry> controlProcesses =
+          table.stream().filter(entry -> child.isRoot(entry) || isCoordinator(entry)).toList();
+      survivors.addAll(ProcessSet.selectTrees(table, controlProcesses::contains));
+      ProcessSet.killProcesses(controlProcesses.reversed());
+    }
   }
 
   /** Returns whether {@code process} is this run's coordinator or its supervisor. */
