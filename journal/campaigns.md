@@ -45,10 +45,15 @@ Delta debugging assumes a deterministic and cheap test. Here a run takes over a 
 incident's fault instead of bisecting, and spends its runs on repetition: three for each variant, and three more for the last.
 
 All figures are from five MongoDB 8.0 nodes with `w: 1`, 100 s, `rate: 500` and eight planned partitions, crashes and pauses of the primary, with `--jobs 3`. They
-were measured on 17 cores of a shared machine at a load average of 90 to 140, where a batch took about 90 s. Every search reached the default limit of 10 minutes. Seeds 93101 and 93103
+were measured on 17 cores of a shared machine at a load average of 90 to 140, where a batch took about 90 s. Only the last search ended before the default limit of 10 minutes cut it short. Seeds 93101 and 93103
 skipped one of their faults. The five further runs had five different seeds.
 
-RESULTS
+| Seed | Time | Result, each one partition of 3 nodes | Its runs with `lost-write` | Five further runs |
+|---|---|---|---|---|
+| 93100 | 8 min 58 s | `index`, 10 s | 6 of 6 | Not run |
+| 93101 | 9 min 27 s | `long`, 17 s | 3 of 3 | 5 |
+| 93102 | 9 min 7 s | `random`, 12 s | 6 of 6 | 5 |
+| 93103 | 8 min 42 s | `standard`, 11 s | 6 of 6 | 5 |
 
 In each, the first batch already gave one fault and at most 17 s.
 
