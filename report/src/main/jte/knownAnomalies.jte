@@ -13,10 +13,10 @@
         !{var status = Keywords.formatKeyword(row.result().status());}
         !{var issue = Limits.truncateText(row.result().declaration().issue());}
         <tr>
-          <td>${row.formatSubject()}</td>
+          <td class="time">${row.formatSubject()}</td>
           <td><span class="badge ${status}">${status}</span></td>
           <td>${row.formatOccurrence()}</td>
-          <td>@if(issue.matches("https?://\\S+"))<a href="${row.result().declaration().issue()}">${issue}</a>@else${issue}@endif</td>
+          <td style="min-width: 10em">@if(issue.matches("https?://\\S+"))<a href="${row.result().declaration().issue()}">${issue}</a>@else${issue}@endif</td>
         </tr>
       @endfor
       </tbody>

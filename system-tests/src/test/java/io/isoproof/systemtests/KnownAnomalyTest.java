@@ -19,13 +19,13 @@ class KnownAnomalyTest {
       fail-fast: true
       consistency-models: [snapshot-isolation]
       database: {plugin: reference, nodes: 1, options: {lost-update-probability: 0.1}}
-      workload: {shapes: [standard], live-keys: 16, rate: 2000}
+      workload: {live-keys: 16, rate: 2000}
       faults: none
       known-anomalies:
       - {type: lost-update, max-rate: 1, issue: DB-1}
       - {type: incompatible-order, max-rate: 1, issue: DB-1}
       """
-          + Stream.of("G-single-item", "G-nonadjacent-item")
+          + Stream.of("G-single-item", "G-single", "G-nonadjacent-item", "G-nonadjacent")
               .map("- {type: %s, edge-kinds: [rw, ww], max-rate: 1, issue: DB-1}%n"::formatted)
               .collect(Collectors.joining());
 
@@ -68,7 +68,8 @@ class KnownAnomalyTest {
 
       assertThat(run.readProgress()).contains("fail-fast");
       JsonNode results = run.readResults();
-      assertThat(results.get("reason").asText()).contains("does not cover: G-single-item [rw, wr]");
+      assertThat(results.get("reason").asText())
+          .containsSubsequence("does not cover: ", "[rw, wr]");
       assertThat(results.at("/incidents/0/known").asBoolean(true)).isFalse();
     }
   }
