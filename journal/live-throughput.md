@@ -92,6 +92,7 @@ Single runs of 36 million (cell) and 30 million (one cluster, 2,400 workers) on 
 | Each search during the sweep covered all pages, and so did one after each cluster's listing | One search, once the reads add no more edges | Lists and listing from 29 to 10 s |
 | Each listing matched all digests again | A match lasts while its range's sum is unchanged | About 1 s for each further listing, from the profile |
 | Each cluster with an incomplete key decoded the whole sweep, which explains a fleet's 54 s of rereads | One pass for all clusters, which skips blocks by their keys | Not timed alone |
+| Every update searched the pages that reach the last, partial one | Only after new rows | Final check from 5.25 to 5.0 s, which is within the noise |
 | Warm-ups took 12% of a fleet checker that was behind | At most 1% of the time | Not timed |
 
 On one dedicated EPYC core, in three alternating runs, as medians of CPU seconds. Old is b52a22fc, whose replay has no lagging nodes.

@@ -227,6 +227,10 @@ public final class Timeline {
     return transactionCount > 0;
   }
 
+  public long getTransactionCount() {
+    return transactionCount;
+  }
+
   private static long getValue(PackedColumn column, int index, long defaultValue) {
     return index < column.size() ? column.get(index) : defaultValue;
   }

@@ -9,6 +9,7 @@ import java.util.BitSet;
  */
 final class SearchFootprint {
   private final int fullTimePageCount;
+  private final long timedRowCount;
   private long versionSum;
   private int minExcludedPage;
   private int minPage;
@@ -17,6 +18,7 @@ final class SearchFootprint {
   /** Creates the footprint of searches from the pages {@code [firstPage, lastPage]}. */
   SearchFootprint(Timeline timeline, int firstPage, int lastPage) {
     fullTimePageCount = timeline.getFullPageCount();
+    timedRowCount = timeline.getTransactionCount();
     minExcludedPage = firstPage;
     minPage = firstPage;
     maxPage = lastPage;
@@ -36,6 +38,12 @@ final class SearchFootprint {
 
   /** Returns whether a visited vertex may have gained or lost a predecessor since the searches. */
   boolean isStale(PageVersions versions, Timeline timeline) {
+    return sumVersions(versions) != versionSum
+        || (timeline.getTransactionCount() != timedRowCount
+            && mayFollowNewRows(versions, timeline));
+  }
+
+  private boolean mayFollowNewRows(PageVersions versions, Timeline timeline) {
     long minNewEnd = timeline.getMinEndFrom(fullTimePageCount);
     for (int page = minPage;
         page <= maxPage && minNewEnd < versions.getMaxStartThrough(maxPage);
@@ -44,8 +52,7 @@ final class SearchFootprint {
         return true;
       }
     }
-    return sumVersions(versions) != versionSum
-        || (timeline.isUsed() && maxPage >= fullTimePageCount);
+    return maxPage >= fullTimePageCount;
   }
 
   /** Returns whether the searches depend on one of {@code pageIndexes}. */
