@@ -23,12 +23,14 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Workload shapes](workload-shapes.md)
 - [Lookahead against waiting for each invocation](lookahead.md)
 - [Worker threads: a lock convoy and too many wake-ups](worker-threads.md)
+- [The CPU time of a transaction](transaction-cost.md)
 - [Telling a stale sweep from a lost write](final-sweep.md)
 - [One state machine for each cluster's end of run](cluster-sweep.md)
 - [Telling loss from lag on every node](durability.md)
 - [Digests in the final sweep](sweep-digests.md)
 - [The speed of the final sweep](sweep-speed.md)
 - [A reader beside each node](node-readers.md)
+- [Hashing equal replies once](equal-replies.md)
 - [The sweep on real databases](bulk-reads.md)
 - [A key that cannot be read ends no other read](unreadable-keys.md)
 - [The coordinator's and the workers' part of the time to the verdict](time-to-verdict.md)
@@ -68,6 +70,9 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Partitions between nodes that share a machine](partitions.md)
 - [Clock offsets for packed nodes](clock-offsets.md)
 - [Volumes for power loss and disk faults](volumes.md)
+- [Removing and wiping nodes](membership-faults.md)
+- [Delay and bandwidth](slow-links.md)
+- [Rolling upgrades](upgrades.md)
 
 ## Runs, fleets and outcomes
 
@@ -89,6 +94,9 @@ Each file has one decision: the problem, the options with their figures, and wha
 
 - [One record for results.json](typed-results.md)
 - [Incidents](incidents.md)
+- [Known anomalies](known-anomalies.md)
+- [A bundle for the database's developer](explain.md)
+- [Campaigns, comparisons and shrinking](campaigns.md)
 - [The HTML report](report.md)
 - [One report for a run with cells](merged-report.md)
 

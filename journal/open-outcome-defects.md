@@ -1,18 +1,18 @@
 # Open defects
 
-The README's [known issues](../README.md#known-issues) are the open bugs. The two current ones still need a test that is expected to fail.
+The README's [known issues](../README.md#known-issues) are the open bugs.
 
 ## Without a wrong outcome or a test
 
 - By reading, the sweep's own result can miss a loss if an unanswered confirming append to the same key never commits. The checker's proof is unaffected.
 - A refused run prints "unplanned interruption" for its nodes, and its exit takes 180 s longer if its coordinator is killed meanwhile. `pid-command` with a foreground start command ends as `unknown`, without naming the fix. A hanging `pid-command` takes 30 s, not 10 s.
-- A pass of the sweep ends 4 to 8 s after a node's machine is found lost, and the progress line's time left stands still meanwhile.
 - A killed or hung reader leaves up to 1,024 invocations without operations in the count of indeterminate transactions.
 - The reference store does not refuse a data directory in its former format.
-- The finding `anomaly` names no cluster. `incidents` and `clusters` do.
+- A volume's file that another program first opens between the final stop and the run's end is printed as stuck, but is not in the outcome.
+- An `upgrade` step whose request dies with its agent is not repeated. `versions` shows that.
+- A live count of cycles once fell from 9 to 7 during a cell's final check, and the status showed 9 again afterwards.
 - With `faults.concurrency`, a short run can be `unknown` because of skipped faults.
 - MongoDB once failed the conformance check `blocking` at a load average of about 120: 1 of 193 transactions was still blocked 4 s after its timeout and an interrupt. The cause is unknown.
-- A night on e767c761 counted 1 cycle where about 7 firings of `lost-update` were expected, which chance gives in under 1% of nights. Two nights on earlier builds counted 8 each. A cold check by the same build also found 1, and a run of 3.9 million transactions at 1e-5 counted 34 anomalies for 39 expected firings. The store does not log its firings, so a loss of cycles in long histories is not ruled out. Next: log them, and compare.
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
 - The recorders once stalled for 19 s at 450,000 transactions a second. The [cause](recorder-overload.md) is not isolated.
 

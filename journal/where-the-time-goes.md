@@ -96,8 +96,50 @@ One run each. The cell has 100 one-core machines: a coordinator, five recorders,
 
 The target of 15 s is stated for a night on one machine, where nine nodes, their readers and the checker share 32 cores. No such night has run since the rotation and the readers. Which role's CPU time limits its sweep? And does the checker count a cycle for each logged firing of a rare bug, which the last night left in doubt? The night needs an otherwise idle machine for an hour.
 
-The same packed cell is repeated after the changes to the workers and to [placement](placement.md): does it now hold 204,000 a second, and which role sets its verdict time?
+## Packed cells
 
-## The question for 400 workers
+The question: after the changes to the workers and to [placement](placement.md), does a packed cell hold 204,000 a second, and which role sets its verdict time?
 
-Do 400 workers on 20 one-core machines hold 50,000 a second against nine nodes, with real round trips? Loopback has none, so one machine cannot show where their 8 ms a transaction go.
+One run each on the same 97 one-core VMs: 34 clusters of nine nodes, 20,400 workers, the default shapes and faults, and `lost-update` at 1e-5 in one cluster, which was the only invalid one. The limit is again about 5 s.
+
+| Run | Rate | Verdict, s | Heal | Settle and digests | Sweep | Rereads | Stop and seal | Final check |
+|---|---|---|---|---|---|---|---|---|
+| One cell at 96fc4e71, 240 s | 182,000 | 221 | 5.2 | 81.8 | 16.3 | 54.5 | 4.8 | 58.8 |
+| The same, 150 s | 173,000 | 71 | 4.2 | 22.6 | 10.0 | 14.9 | 4.5 | 15.3 |
+| Two cells at d28a9371, 180 s: the first | 139,000 for both, and 157,000 once compiled | 24 | 3.5 | 2.7 | 6.9 | 3.5 | 1.4 | 6.2 |
+| The second | | 34 | 7.1 | 3.3 | 3.1 | 12.4 | 1.5 | 6.6 |
+
+| Phase of the two cells | Machines | Computing | Kernel | Disk | Stolen | Idle: mean; the busiest tenth |
+|---|---|---|---|---|---|---|
+| Workload | 74 with nodes and workers | 48% | 27% | 1% | 9% | 16%; 5% |
+| | 10 recorders | 27% | 25% | 2% | 14% | 32%; 16% |
+| | 4 checkers | 40% | 7% | 0% | 2% | 52%; 19% |
+| Sweep | Nodes and workers | 22% | 12% | 0% | 7% | 59%; 34% |
+| | Checkers | 83% | 11% | 0% | 4% | 2% |
+| The second cell's rereads and check | Nodes and workers | 2 to 5% | 5% | 0% | 3% | 85 to 92% |
+| | Its checkers | 85% | 7% | 0% | 4% | 2 to 6% |
+
+- **The nodes' machines limit the rate**, and the checker's core the verdict. A transaction took 90 ms at the median and 830 ms at the 99th percentile, and 200 µs of the nodes' CPU time, 58 µs of the workers' and 23 µs of the agents'.
+- The single cell's checker had more live keys than its heap, and wrote 11 GB for 44 million transactions. Its rereads decoded the sweep once for each cluster. [Both are fixed](live-throughput.md).
+- The single cell's coordinator [starved its own replies](placement.md#the-coordinator-starved-its-own-replies).
+
+## 400 workers on a network
+
+The question: do 400 workers on 20 one-core machines hold 50,000 a second against nine 4-core nodes? Loopback has no round trips, so one machine cannot show where their 8 ms a transaction go.
+
+| Run, once each | Rate | Latency: median; 99th percentile |
+|---|---|---|
+| d28a9371, five minutes with the default shapes and a fault every 30 s | 29,700 | 9.2; 39 ms |
+| The same build, 90 s of `standard` without faults | 39,000 | |
+| ed217ad5, with [shorter queues in the leader](transaction-cost.md), five minutes as in the first row | 29,900 | 8.8; 38 ms |
+
+In the last run a worker's cycle took 13.4 ms on average, outages included. The logs give the means of the requests that need replication:
+
+| Part | ms | Its limit |
+|---|---|---|
+| The store: replication of a log entry | 8 to 11 | 2 to 3: a round trip to the followers took 1.5 to 2.7 ms, and an fsync 0.3 to 1 ms |
+| The store: waiting for the next entry, and executing | 3 to 6 | |
+| The network, and the client's threads | 3 to 4 | 1 to 2 |
+| The harness | Not separable from the outages. A worker's machine used 0.22 cores | |
+
+**The store's replication stands in the way.** The leader's machine was 73% busy, with 42% in the kernel and the tunnel, and the rate followed the leader's host, from 19,000 to 44,000. With CUBIC instead of BBR, replication still took 7.9 to 10.5 ms.
