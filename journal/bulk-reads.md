@@ -60,4 +60,7 @@ Profiles are of 2.35 million keys on five cores, where warm-up weighs six times 
 It keeps the default `scanLists`. With the Patroni example's Python program on PostgreSQL, 791,000 keys on three nodes took 26.4 and
 31.0 s on five cores. The program had 33% of the samples, PostgreSQL 10%, the harness's JSON parser 4% and its sessions 4%. The rest was
 mostly the compilers and the recorders. So a parser without a tree would gain less than a tenth of the work for each key. The program's
-18 µs and the server's 6 to 8 µs a key extrapolate to about 40 s for a night on 32 cores, which was not measured.
+18 µs and the server's 6 to 8 µs a key extrapolate to about 40 s for a night on 32 cores.
+
+**Wrong guess.** On a dedicated 32-core machine, a night's 14 million keys took 76.6 and 74.1 s (`62804ee3`; a first run, which also loaded the data, hit its limit of 240 s). The workers and their programs used 790 and 750 CPU seconds, which is
+18 µs a read, and the servers 7 µs. But only 15 cores were busy, and what the others waited for was not profiled.
