@@ -74,3 +74,23 @@ A cluster of a large run has 600 workers at 6,000 a second. Imitated on the Xeon
 Nodes pay for log entries, not for transactions, and such workers have 100 ms for each. The delay raises their concurrency, and so the conflicts. A closed loop is never delayed for long, because all its workers are busy.
 
 Most of the workers' remainder is one wake-up for each millisecond. Longer ticks would remove it for every plugin, but a crash would then often find no transaction in flight, so they were not tried.
+
+## Recorders
+
+Compaction takes 1.2 to 1.8 µs on each recorder, and has a flat profile: zstd is 15%, and pairing invocations with completions 13%. In a run's first minute, compilation costs as much. `-XX:FreqInlineSize=80 -XX:InlineSmallCode=1000` lowered a one-core recorder's first 45 s at 150,000 a second from 0.54 to 0.48 and 0.49 cores (two runs each), but its highest rate from 646,000 to 605,000 (one run), so it was not kept.
+
+## 400 workers on a real network
+
+A transaction has two round trips, to the leader and from it to the followers, and no fewer are possible without a lease. None of the changes above helped here: with nine 4-core nodes, 20 one-core worker machines, the default shapes and faults, the rate was 29,700 a second before the changes to the client's thread and the leader's lock, and 29,900 after them (one run each).
+
+| Nested part | Mean, ms | Least possible, ms |
+|---|---|---|
+| A request's round trip | 15 to 17 | About 5 |
+| In the leader | 11 to 14.5 | About 3 |
+| Replication of an entry, at 300 a second | 8 to 10.5 | 1.8 to 3.6: TCP's round trip and an fsync |
+
+The leader's machine was 73% busy, 42% in the kernel and its tunnel, with 7,000 to 15,000 requests a second of two to four transactions each. Untried, in the order of their likely gain:
+
+1. At most two outstanding requests for each process, unless many transactions are queued. That would halve the leader's packets, and the threads that replicate would wait less for a core.
+2. Replicating from the event loop. An entry passes through six threads of the leader and three of a follower, and a virtual CPU that has halted wakes slowly. That means replacing Ratis's log and commit path.
+3. More than three entries in flight when the lock is idle. At 10 ms each, they add about 2 ms of waiting for the next entry.
