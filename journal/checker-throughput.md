@@ -106,3 +106,5 @@ No gain, in one run each: `--memory 24g`, scratch files in memory, 24 compiler t
 so the VM's 32 processors are probably 16 cores. Wrong guess: that the scratch files' page faults mattered.
 
 With one planted anomaly, the kept version took 9.7 s (9.3 to 9.8) against 12.8 s (12.6 to 13.7) at 0d993df5. The target of 7 s is missed. It needs both a quarter less work in the steady state, whose profile is flat, and compiled code from the start, which this JDK's cache cannot hold.
+
+The [live checker's changes](live-throughput.md#the-default-shapes-and-a-packed-cell) do not affect it. In three alternating runs, d68d812c took 10.6 s (9.8 to 10.6) and 01060eb8 10.6 s (9.7 to 10.7). Five hard shapes at 40 million differed by at most 6% in their medians.
