@@ -121,7 +121,9 @@ Rejected by estimate:
 
 A run with 33 clusters showed 83 cycles until its end, and then reported 7. The progress line was the wrong one, by the evidence there is: in the simulated cell, the final count equals the number of lost updates.
 The likely cause is the premature retirement above: two unread appends are predicted in rank order, and a wrong guess closes a cycle. The interim totals now omit every cycle through such a writer, and a simulated cell showed
-at most 20 for a final 20. A fleet's cell has since gone from 9 to 7, which is unexplained.
+at most 20 for a final 20. A fleet's cell has since shown 8, 7, 8, 9 and 7 after its workload. Its result had 9 pairs, counted exactly, so no cycle was refuted or lost. By the code, a writer stays marked
+after a read has confirmed its predicted order, and a page applies the marks only when it is counted again. The cell's two checkers then differ, and the line shows whichever reported last. In a local run with 54 committed firings of
+`lost-update`, the live and the cold check both counted the 51 pairs and the 2 longer cycles that a script found in the export. The last firing left its key without an order.
 
 ## What remains
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AccessTokenTest {
   private static final byte[] STATUS_REQUEST = {5};
   private static final byte[] CHECKPOINT_REQUEST = new byte[Long.BYTES];
+  private static final byte[] EMPTY_SCAN_REQUEST = new byte[1 + 2 * Short.BYTES];
 
   @TempDir private Path directory;
 
@@ -46,6 +47,8 @@ class AccessTokenTest {
       assertThat(receivesReply(stranger, Port.RAFT, STATUS_REQUEST)).isFalse();
       assertThat(receivesReply(own, Port.CHECKPOINT, CHECKPOINT_REQUEST)).isTrue();
       assertThat(receivesReply(stranger, Port.CHECKPOINT, CHECKPOINT_REQUEST)).isFalse();
+      assertThat(receivesReply(own, Port.SCAN, EMPTY_SCAN_REQUEST)).isTrue();
+      assertThat(receivesReply(stranger, Port.SCAN, EMPTY_SCAN_REQUEST)).isFalse();
       assertThat(nodes.getProcess(node).info().commandLine().orElseThrow()).doesNotContain(secret);
     }
   }
