@@ -6,10 +6,12 @@ import io.isoproof.campaign.run.RunResult;
 import io.isoproof.campaign.run.Runner;
 import io.isoproof.report.Formats;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,6 +41,9 @@ public final class Campaign {
 
   /** All campaigns of the directory. The last is the current one. */
   private final List<CampaignState> campaigns = new ArrayList<>();
+
+  /** The test files that were edited after the plan was made. They get no further run. */
+  private final Set<Path> changedFiles = new HashSet<>();
 
   /** The time at which the current campaign would have started, had it never been interrupted. */
   private long originMillis;
@@ -83,7 +88,7 @@ public final class Campaign {
         startRuns(pool);
       }
     }
-    return storeProgress(listPendingRuns().isEmpty());
+    return storeProgress(changedFiles.isEmpty() && listPendingRuns().isEmpty());
   }
 
   private CampaignState getState() {
@@ -151,11 +156,21 @@ public final class Campaign {
   private void startRuns(RunPool pool) throws IOException {
     while (true) {
       Optional<PendingRun> next =
-          listPendingRuns().stream().filter(pending -> pool.canStart(pending.request)).findFirst();
+          listPendingRuns().stream()
+              .filter(pending -> !changedFiles.contains(pending.request.testFile()))
+              .filter(pending -> pool.canStart(pending.request))
+              .findFirst();
       if (next.isEmpty()) {
         return;
       }
       CampaignRun run = next.get().run;
+      PlannedTest test = plan.tests().get(run.testIndex());
+      if (test.hasChangedFile()) {
+        changedFiles.add(test.file());
+        progressSink.accept(
+            test.file() + " has changed, so it gets no further run. Restore it to resume.");
+        continue;
+      }
       storeState(getState().withRun(run));
       progressSink.accept(
           "starting %s: %s, seed %d"

@@ -7,7 +7,6 @@ import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.config.TestFileParser;
 import io.isoproof.run.config.TestMatrix;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,17 +50,19 @@ public record CampaignPlan(List<PlannedTest> tests, Options options, String dige
         throw new ConfigurationException(
             file + " is not a regular file. Each run reads its test file again.");
       }
-      for (TestMatrix.Combination combination : TestMatrix.parseCombinations(parser, file)) {
+      List<TestMatrix.Combination> combinations = TestMatrix.parseCombinations(parser, file);
+      String fileText = PlannedTest.readText(file);
+      for (TestMatrix.Combination combination : combinations) {
         Map<String, String> overrides = new LinkedHashMap<>(options.overrides);
         overrides.putAll(combination.overrides());
         TestIdentity identity =
             new TestIdentity(combination.test().configuration().name(), combination.labels());
         tests.add(
             new PlannedTest(
-                identity, file, overrides, combination.test(), combination.declaresSeed()));
+                identity, file, fileText, overrides, combination.test(), combination.declaresSeed()));
         input.append('\0').append(identity.formatTitle());
       }
-      input.append('\0').append(Files.readString(file, StandardCharsets.ISO_8859_1));
+      input.append('\0').append(fileText);
     }
     validateTests(tests, options);
     return new CampaignPlan(

@@ -93,7 +93,7 @@ public final class CampaignReport {
   static String describeResult(RunResult result) {
     String detail =
         result.anomalies().isEmpty()
-            ? (result.passes() ? "" : result.reason())
+            ? (result.passes() ? result.findHiddenWarning().orElse("") : result.reason())
             : result.anomalies().stream()
                 .map(anomaly -> anomaly.type().toString())
                 .collect(Collectors.joining(", "));

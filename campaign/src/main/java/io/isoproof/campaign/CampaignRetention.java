@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -52,12 +54,13 @@ record CampaignRetention(CampaignDirectory directory, Runner runner, Consumer<St
   private static List<StoredRun> selectExamples(List<StoredRun> runs, int campaignIndex) {
     List<StoredRun> examples = new ArrayList<>();
     Set<RunOutcome.Kind> seenKinds = EnumSet.noneOf(RunOutcome.Kind.class);
-    Set<AnomalyType> seenTypes = EnumSet.noneOf(AnomalyType.class);
+    Set<Map.Entry<AnomalyType, Boolean>> seenTypes = new HashSet<>();
     for (StoredRun stored : runs) {
       if (stored.campaignIndex == campaignIndex && stored.run.counts() && !stored.result.passes()) {
+        // A known anomaly is no example of one that is not known.
         boolean hasNewType =
             seenTypes.addAll(
-                stored.result.anomalies().stream().map(RunResult.Anomaly::type).toList());
+                stored.result.anomalies().stream().map(anomaly -> Map.entry(anomaly.type(), anomaly.known())).toList());
         if (seenKinds.add(stored.result.kind()) || hasNewType) {
           examples.add(stored);
         }

@@ -36,6 +36,11 @@ public record CampaignState(
     return listRuns(testIndex).stream().flatMap(run -> Stream.ofNullable(run.result())).toList();
   }
 
+  /** Returns the runs that a test needs, and that have no result. */
+  public int countMissingRuns(int testIndex) {
+    return Math.max(0, seedCount - listRuns(testIndex).size());
+  }
+
   /** Adds {@code run}, or replaces the one with its name. */
   CampaignState withRun(CampaignRun run) {
     List<CampaignRun> newRuns = new ArrayList<>(runs);

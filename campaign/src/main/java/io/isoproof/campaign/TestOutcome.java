@@ -16,12 +16,11 @@ import java.util.stream.Stream;
 record TestOutcome(
     TestIdentity identity, List<CampaignRun> runs, List<RunResult> results, int missingRunCount) {
   static TestOutcome summarizeTest(CampaignState campaign, int testIndex) {
-    List<CampaignRun> runs = campaign.listRuns(testIndex);
     return new TestOutcome(
         campaign.tests().get(testIndex),
-        runs,
+        campaign.listRuns(testIndex),
         campaign.listResults(testIndex),
-        Math.max(0, campaign.seedCount() - runs.size()));
+        campaign.countMissingRuns(testIndex));
   }
 
   RunOutcome.Kind decideKind() {
@@ -54,6 +53,11 @@ record TestOutcome(
               .orElse("");
     }
     return RunResult.formatKindCounts(results, missingRunCount)
-        + (detail.isEmpty() ? "" : ": " + detail);
+        + (detail.isEmpty() ? "" : ": " + detail)
+        + results.stream()
+            .flatMap(result -> result.findHiddenWarning().stream())
+            .findFirst()
+            .map(warning -> " (" + warning + ")")
+            .orElse("");
   }
 }

@@ -200,6 +200,52 @@ class CampaignTest {
   }
 
   @Test
+  void fileThatIsEditedDuringCampaignGetsNoRunUntilItIsRestored() throws Exception {
+    FakeRunner runner =
+        new FakeRunner(
+            request -> {
+              Files.writeString(request.testFile(), "durability: false");
+              return createResult();
+            });
+
+    CampaignReport report = executeCampaign(createPlan("duration: 5s", 3), runner, 1);
+
+    assertThat(report.decideKind()).isEqualTo(Kind.UNKNOWN);
+    assertThat(report.formatText()).contains("1 valid, 2 not run");
+    assertThat(messages).filteredOn(text -> text.contains("test.yaml has changed")).hasSize(1);
+
+    FakeRunner nextRunner = new FakeRunner(_ -> createResult());
+    assertThat(executeCampaign(createPlan("duration: 5s", 3), nextRunner, 1).decideKind())
+        .isEqualTo(Kind.VALID);
+    assertThat(nextRunner.getRequests()).hasSize(2);
+  }
+
+  @Test
+  void runThatPassesAfterItsHealIsReportedWithItsWarning() throws Exception {
+    FakeRunner runner =
+        createScriptedRunner(createResult(), createResult().addWarning("The run hung."));
+
+    CampaignReport report = executeCampaign(createPlan("", 2), runner, 1);
+
+    assertThat(List.of(report.formatText(), readFile("index.html")))
+        .allMatch(text -> text.contains("2 valid (The run hung.)"));
+    assertThat(messages).contains("[2/2] 002-test: valid: The run hung.");
+  }
+
+  @Test
+  void retentionDoesNotTakeKnownAnomalyForAnExampleOfNewOne() throws Exception {
+    FakeRunner runner =
+        createScriptedRunner(
+            createResult(Kind.KNOWN_ANOMALIES, G2_ITEM).addProblem(Kind.UNHEALTHY, "n1 exited."),
+            createResult(LOST_UPDATE),
+            createResult(G2_ITEM));
+
+    executeCampaign(createPlan("recording: {keep-runs: 1}", 3), runner, 1);
+
+    assertThat(listExistence(runner)).containsExactly(true, true, true);
+  }
+
+  @Test
   void runThatItsUserInterruptsIsNotRepeated() throws Exception {
     FakeRunner runner = createScriptedRunner(createResult(Kind.UNKNOWN).markInterrupted());
 

@@ -77,7 +77,7 @@ final class ChildRunner implements Runner {
     RunResult result = completeRun(files, children, request.overrides());
     String logHint = "Read " + children.resolveLog().getFileName() + ".";
     if (exitCode.isEmpty()) {
-      return result.prependReason(
+      return result.addWarning(
           "The run hung or exceeded its timeout, and was killed after %d s. %s"
               .formatted(elapsedSeconds, logHint));
     }
@@ -87,9 +87,14 @@ final class ChildRunner implements Runner {
           ? RunResult.createMissing(RunOutcome.Kind.BAD_INPUT, reason)
           : result.addProblem(RunOutcome.Kind.BAD_INPUT, reason);
     }
-    return exitCode.getAsInt() <= ExitCode.UNHEALTHY || exitCode.getAsInt() == ExitCode.BAD_INPUT
+    // A heal can change the outcome.
+    boolean isExplained =
+        exitCode.getAsInt() == ExitCode.VALID
+            || exitCode.getAsInt() == ExitCode.BAD_INPUT
+            || (exitCode.getAsInt() <= ExitCode.UNHEALTHY && !result.passes());
+    return isExplained
         ? result
-        : result.prependReason(
+        : result.addWarning(
             "The run's process failed with exit code %d. %s"
                 .formatted(exitCode.getAsInt(), logHint));
   }
@@ -163,7 +168,7 @@ final class ChildRunner implements Runner {
     String problem = "A fault may remain. Run 'isoproof heal' on this run.";
     return isHealed
         ? result
-        : result.prependReason(problem).addProblem(RunOutcome.Kind.STUCK_FAULT, problem);
+        : result.addWarning(problem).addProblem(RunOutcome.Kind.STUCK_FAULT, problem);
   }
 
   /** Returns whether no fault remains. If the run cannot be finished, it is only cleaned up. */

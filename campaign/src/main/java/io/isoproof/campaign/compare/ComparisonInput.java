@@ -85,7 +85,7 @@ public record ComparisonInput(Path directory, Map<TestIdentity, ComparedTest> te
         TestIdentity remainder = test.removeLabels(selection.keySet());
         tests.put(
             remainder,
-            new ComparedTest(remainder.formatTitle(), campaign.listResults(index), earlierTypes));
+            new ComparedTest(remainder.formatTitle(), campaign.listResults(index), campaign.countMissingRuns(index), earlierTypes));
       }
     }
     if (tests.isEmpty()) {
@@ -126,7 +126,7 @@ public record ComparisonInput(Path directory, Map<TestIdentity, ComparedTest> te
         Map.of(
             new TestIdentity(name, Map.of()),
             new ComparedTest(
-                name, List.of(RunResult.summarizeResults(results, directory)), earlierTypes)));
+                name, List.of(RunResult.summarizeResults(results, directory)), 0, earlierTypes)));
   }
 
   /** A run's ID starts with its start time. */

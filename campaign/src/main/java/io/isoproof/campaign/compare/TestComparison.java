@@ -38,6 +38,8 @@ record TestComparison(ComparedTest before, ComparedTest after) {
     }
     if (!after.hasVerdict()) {
       obstacles.add("no run has a verdict after");
+    } else if (after.missingRunCount() > 0) {
+      obstacles.add("runs are missing after");
     }
     return obstacles;
   }
@@ -147,9 +149,9 @@ record TestComparison(ComparedTest before, ComparedTest after) {
   }
 
   private static String formatOutcomes(ComparedTest test) {
-    return test.results().size() == 1
+    return test.results().size() == 1 && test.missingRunCount() == 0
         ? Keywords.formatKeyword(test.results().getFirst().kind())
-        : RunResult.formatKindCounts(test.results(), test.results().isEmpty() ? 1 : 0);
+        : RunResult.formatKindCounts(test.results(), test.missingRunCount());
   }
 
   private List<String> listScopeDifferences() {

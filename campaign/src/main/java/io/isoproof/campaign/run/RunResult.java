@@ -9,6 +9,7 @@ import io.isoproof.report.TransactionLatency;
 import io.isoproof.run.incident.Incident;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.outcome.Coverage;
+import io.isoproof.run.outcome.HealthCheck;
 import io.isoproof.run.outcome.RunDuration;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.Keywords;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param measurements null if the run has no results.json
  * @param interrupted whether the run was ended from outside before it showed anything, so that it
  *     can be repeated without losing a result
+ * @param warning what went wrong with the run's processes, or null. It may pass after its heal
  */
 public record RunResult(
     RunOutcome.Kind kind,
@@ -36,7 +38,8 @@ public record RunResult(
     List<Anomaly> anomalies,
     @Nullable Measurements measurements,
     TestSetup setup,
-    boolean interrupted) {
+    boolean interrupted,
+    @Nullable String warning) {
 
   /**
    * The anomalies of one type.
@@ -55,7 +58,7 @@ public record RunResult(
       @Nullable Long longestOutageMillis) {}
 
   public static RunResult createMissing(RunOutcome.Kind kind, String reason) {
-    return new RunResult(kind, reason, List.of(), null, TestSetup.createEmpty(), false);
+    return new RunResult(kind, reason, List.of(), null, TestSetup.createEmpty(), false, null);
   }
 
   /** Summarizes {@code results}, which are those in {@code directory}. */
@@ -76,7 +79,8 @@ public record RunResult(
             details.map(RunDetails::coverage).map(Coverage::longestOutageMillis).orElse(null)),
         TestSetup.describeRun(
             results, files.hasManifest() ? files.readManifest().configuration() : null),
-        false);
+        false,
+        null);
   }
 
   /** Reads the result of a run that has no process left. It passes only if all its files say so. */
@@ -97,23 +101,26 @@ public record RunResult(
               .map(value -> createMissing(value.kind(), value.formatReason()))
               .orElse(createMissing(RunOutcome.Kind.UNKNOWN, "The run has no results."));
     }
-    boolean isWhole =
-        results
-            .flatMap(RunResults::findDetails)
-            .map(RunDetails::duration)
-            .filter(RunResult::isWhole)
-            .isPresent();
-    boolean showsNothing =
-        result.kind == RunOutcome.Kind.UNKNOWN
-            ? result.anomalies.stream().allMatch(Anomaly::known)
-            : result.passes() && !isWhole;
-    return showsNothing && (outcome.isEmpty() || files.isStopRequested())
+    Optional<RunDetails> details = results.flatMap(RunResults::findDetails);
+    boolean isRepeatable =
+        result.isRepeatable(
+            details.map(RunDetails::duration).orElse(null),
+            details.map(RunDetails::health).orElse(List.of()));
+    return isRepeatable && (outcome.isEmpty() || files.isStopRequested())
         ? result.markInterrupted()
         : result;
   }
 
-  private static boolean isWhole(RunDuration duration) {
-    return duration.earlyEnd() == null;
+  /**
+   * Returns whether the workload ended early, and the run found nothing. The outcome unknown takes
+   * precedence over a failed health check and a stuck fault, so it does not rule them out.
+   */
+  boolean isRepeatable(@Nullable RunDuration duration, List<HealthCheck> health) {
+    return (duration == null || duration.earlyEnd() != null)
+        && (passes() || kind == RunOutcome.Kind.UNKNOWN)
+        && anomalies.stream().allMatch(Anomaly::known)
+        && health.stream().noneMatch(check -> check.status() == HealthCheck.Status.FAILED)
+        && (measurements == null || measurements.stuckFaultCount == 0);
   }
 
   /** The results of an earlier release have no counts. */
@@ -166,15 +173,20 @@ public record RunResult(
     return otherKind.isPassing()
             || RunOutcome.Kind.selectDecisive(Stream.of(kind, otherKind)) == kind
         ? this
-        : new RunResult(otherKind, otherReason, anomalies, measurements, setup, false);
+        : new RunResult(otherKind, otherReason, anomalies, measurements, setup, false, warning);
   }
 
-  public RunResult prependReason(String sentence) {
+  /** Returns the warning if the run passes, because reports then omit its reason. */
+  public Optional<String> findHiddenWarning() {
+    return Optional.ofNullable(warning).filter(_ -> passes());
+  }
+
+  public RunResult addWarning(String sentence) {
     return new RunResult(
-        kind, sentence + " " + reason, anomalies, measurements, setup, interrupted);
+        kind, sentence + " " + reason, anomalies, measurements, setup, interrupted, sentence);
   }
 
   public RunResult markInterrupted() {
-    return new RunResult(kind, reason, anomalies, measurements, setup, true);
+    return new RunResult(kind, reason, anomalies, measurements, setup, true, warning);
   }
 }

@@ -131,6 +131,23 @@ class ComparisonTest {
   }
 
   @Test
+  void campaignWithMissingRunsDoesNotPass() throws Exception {
+    Path before = executeCampaign("", _ -> createResult());
+    Path after =
+        executeCampaign(
+            "",
+            request -> {
+              Files.delete(request.testFile());
+              return createResult();
+            });
+
+    Comparison comparison = compareDirectories(before, after);
+
+    assertThat(comparison.decideKind()).isEqualTo(Comparison.Kind.NOT_COMPARABLE);
+    assertThat(comparison.formatText()).contains("2 valid -> 1 valid, 1 not run");
+  }
+
+  @Test
   void showsChangesOfSetUpAndMeasurements() {
     RunResult before = createResult();
     RunResult after =
@@ -140,7 +157,8 @@ class ComparisonTest {
             List.of(),
             new RunResult.Measurements(1, 0, 750L, new TransactionLatency(3000, 9000), 12_500L),
             createResult().setup(),
-            false);
+            false,
+            null);
     before.setup().variables().put("server version", "17.2");
     after.setup().variables().put("server version", "18.1");
 
@@ -168,7 +186,7 @@ class ComparisonTest {
         Path.of(name),
         Map.of(
             new TestIdentity("test", Map.of()),
-            new ComparedTest("test", List.of(result), Set.of())));
+            new ComparedTest("test", List.of(result), 0, Set.of())));
   }
 
   private static Comparison compareDirectories(Path before, Path after) throws Exception {

@@ -51,7 +51,8 @@ public final class FakeRunner implements Runner, InstantSource {
             .toList(),
         new RunResult.Measurements(60_000, 0, 1000L, new TransactionLatency(2000, 9000), 0L),
         TestSetup.createEmpty(),
-        false);
+        false,
+        null);
   }
 
   public List<RunRequest> getRequests() {
