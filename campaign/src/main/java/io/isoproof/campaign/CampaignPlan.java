@@ -59,7 +59,12 @@ public record CampaignPlan(List<PlannedTest> tests, Options options, String dige
             new TestIdentity(combination.test().configuration().name(), combination.labels());
         tests.add(
             new PlannedTest(
-                identity, file, fileText, overrides, combination.test(), combination.declaresSeed()));
+                identity,
+                file,
+                fileText,
+                overrides,
+                combination.test(),
+                combination.declaresSeed()));
         input.append('\0').append(identity.formatTitle());
       }
       input.append('\0').append(fileText);

@@ -60,7 +60,9 @@ record CampaignRetention(CampaignDirectory directory, Runner runner, Consumer<St
         // A known anomaly is no example of one that is not known.
         boolean hasNewType =
             seenTypes.addAll(
-                stored.result.anomalies().stream().map(anomaly -> Map.entry(anomaly.type(), anomaly.known())).toList());
+                stored.result.anomalies().stream()
+                    .map(anomaly -> Map.entry(anomaly.type(), anomaly.known()))
+                    .toList());
         if (seenKinds.add(stored.result.kind()) || hasNewType) {
           examples.add(stored);
         }

@@ -223,13 +223,13 @@ class CampaignTest {
   @Test
   void runThatPassesAfterItsHealIsReportedWithItsWarning() throws Exception {
     FakeRunner runner =
-        createScriptedRunner(createResult(), createResult().addWarning("The run hung."));
+        createScriptedRunner(createResult(), createResult().addWarning("The run broke."));
 
     CampaignReport report = executeCampaign(createPlan("", 2), runner, 1);
 
     assertThat(List.of(report.formatText(), readFile("index.html")))
-        .allMatch(text -> text.contains("2 valid (The run hung.)"));
-    assertThat(messages).contains("[2/2] 002-test: valid: The run hung.");
+        .allMatch(text -> text.contains("2 valid (The run broke.)"));
+    assertThat(messages).contains("[2/2] 002-test: valid: The run broke.");
   }
 
   @Test

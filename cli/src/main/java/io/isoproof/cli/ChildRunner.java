@@ -76,27 +76,38 @@ final class ChildRunner implements Runner {
     long elapsedSeconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
     RunResult result = completeRun(files, children, request.overrides());
     String logHint = "Read " + children.resolveLog().getFileName() + ".";
-    if (exitCode.isEmpty()) {
-      return result.addWarning(
-          "The run hung or exceeded its timeout, and was killed after %d s. %s"
-              .formatted(elapsedSeconds, logHint));
-    }
-    if (exitCode.getAsInt() == ExitCode.BAD_INPUT && result.kind() != RunOutcome.Kind.BAD_INPUT) {
-      String reason = "The run ended with exit code 254. " + logHint;
-      return result.measurements() == null && result.kind() == RunOutcome.Kind.UNKNOWN
-          ? RunResult.createMissing(RunOutcome.Kind.BAD_INPUT, reason)
-          : result.addProblem(RunOutcome.Kind.BAD_INPUT, reason);
-    }
-    // A heal can change the outcome.
-    boolean isExplained =
-        exitCode.getAsInt() == ExitCode.VALID
-            || exitCode.getAsInt() == ExitCode.BAD_INPUT
-            || (exitCode.getAsInt() <= ExitCode.UNHEALTHY && !result.passes());
-    return isExplained
-        ? result
-        : result.addWarning(
-            "The run's process failed with exit code %d. %s"
-                .formatted(exitCode.getAsInt(), logHint));
+    return exitCode.isEmpty()
+        ? applyTimeout(result, elapsedSeconds, logHint)
+        : applyExitCode(result, exitCode.getAsInt(), logHint);
+  }
+
+  /** A run that had to be killed does not pass, whatever its heal has found. */
+  static RunResult applyTimeout(RunResult result, long elapsedSeconds, String logHint) {
+    String reason =
+        "The run hung or exceeded its timeout, and was killed after %d s. %s"
+            .formatted(elapsedSeconds, logHint);
+    return result.passes()
+        ? result.addProblem(RunOutcome.Kind.UNKNOWN, reason)
+        : result.addWarning(reason);
+  }
+
+  /** A heal may give a run the verdict that it lacked, but does not withdraw a finding. */
+  static RunResult applyExitCode(RunResult result, int exitCode, String logHint) {
+    String reason = "The run ended with exit code %d. %s".formatted(exitCode, logHint);
+    return switch (exitCode) {
+      case ExitCode.VALID -> result;
+      case ExitCode.UNKNOWN -> result.passes() ? result.addWarning(reason) : result;
+      case ExitCode.INVALID -> result.addProblem(RunOutcome.Kind.INVALID, reason);
+      case ExitCode.STUCK_FAULT -> result.addProblem(RunOutcome.Kind.STUCK_FAULT, reason);
+      case ExitCode.UNHEALTHY -> result.addProblem(RunOutcome.Kind.UNHEALTHY, reason);
+      case ExitCode.BAD_INPUT ->
+          result.measurements() == null && result.kind() == RunOutcome.Kind.UNKNOWN
+              ? RunResult.createMissing(RunOutcome.Kind.BAD_INPUT, reason)
+              : result.addProblem(RunOutcome.Kind.BAD_INPUT, reason);
+      default ->
+          result.addWarning(
+              "The run's process failed with exit code %d. %s".formatted(exitCode, logHint));
+    };
   }
 
   @Override

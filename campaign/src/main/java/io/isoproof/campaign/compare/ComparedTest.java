@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * @param missingRunCount the runs that the campaign planned, and that have no result
  * @param earlierTypes the anomaly types of the same test's earlier runs in the same directory
  */
-public record ComparedTest(String title, List<RunResult> results, int missingRunCount, Set<AnomalyType> earlierTypes) {
+public record ComparedTest(
+    String title, List<RunResult> results, int missingRunCount, Set<AnomalyType> earlierTypes) {
   boolean hasAnomaly(AnomalyType type) {
     return results.stream().anyMatch(result -> result.hasAnomaly(type));
   }

@@ -85,7 +85,11 @@ public record ComparisonInput(Path directory, Map<TestIdentity, ComparedTest> te
         TestIdentity remainder = test.removeLabels(selection.keySet());
         tests.put(
             remainder,
-            new ComparedTest(remainder.formatTitle(), campaign.listResults(index), campaign.countMissingRuns(index), earlierTypes));
+            new ComparedTest(
+                remainder.formatTitle(),
+                campaign.listResults(index),
+                campaign.countMissingRuns(index),
+                earlierTypes));
       }
     }
     if (tests.isEmpty()) {
