@@ -87,7 +87,10 @@ final class KnownAnomalyCheck {
 
   /** Updates the search of a growing history, and proves each new type of uncovered cycle. */
   List<Proof> findInterimProofs() {
-    search.updatePages();
+    // Each update would use the whole budget again, and delay the answers to the final sweep.
+    if (!search.hasExceededTotalBudget()) {
+      search.updatePages();
+    }
     List<Proof> proofs = new ArrayList<>();
     for (List<CycleCandidate> cycles : search.listExamples(MAX_ATTEMPT_COUNT)) {
       CycleCandidate first = cycles.getFirst();

@@ -12,6 +12,7 @@ import io.isoproof.history.Timing;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.Proof;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,29 @@ class KnownAnomalyCheckTest {
 
     assertThat(requireNonNull(result.knownCheck()).unknownReasonsByCluster().get(0))
         .contains("exceeded its budget");
+  }
+
+  /** Each cycle exceeds the budget of its page, and is within that of a repeated search. */
+  @Test
+  void searchGivesUpOnceManyPagesExceedTheirBudgetsAndKeepsItsProofs() {
+    AnomalyPattern pattern = new AnomalyPattern(AnomalyType.G1C, List.of());
+    addWriteReadCycle(40);
+    assertThat(requireNonNull(checkWithSmallPages(pattern).knownCheck()).unknownReasonsByCluster())
+        .isEmpty();
+    for (int index = 0; index < 40; index++) {
+      addWriteReadCycle(40);
+    }
+
+    CheckResult result = checkWithSmallPages(pattern);
+
+    assertThat(requireNonNull(result.knownCheck()).unknownReasonsByCluster().get(0))
+        .contains("exceeded its budget");
+    assertThat(result.proofs()).containsKey(AnomalyType.G1C);
+
+    addLines("ax1 ay1", "rx ry1", "rx1");
+    assertThat(checkWithSmallPages(pattern).proofs().values().stream().flatMap(List::stream))
+        .map(AnomalyPattern::describeProof)
+        .contains(READ_SKEW);
   }
 
   @Test
@@ -166,6 +190,13 @@ class KnownAnomalyCheckTest {
         .withKnownPatterns(List.of(patterns));
   }
 
+  private CheckResult checkWithSmallPages(AnomalyPattern pattern) {
+    return Histories.checkWithTuning(
+        new InMemoryHistory(transactions),
+        createOptions(pattern),
+        new Tuning(3, 1024, 1, 0, 0, 0, 1, 1, Duration.ZERO));
+  }
+
   private void addLines(String... lines) {
     transactions.addAll(Histories.parseTransactions(lines));
   }
@@ -176,6 +207,15 @@ class KnownAnomalyCheckTest {
     addTransaction(new MicroOperation.Append(first, 1), new MicroOperation.Append(second, 1));
     addTransaction(createRead(second), new MicroOperation.Append(first, 2));
     addTransaction(createRead(first, 1L, 2L), createRead(second, 1L));
+  }
+
+  private void addWriteReadCycle(int length) {
+    for (int index = 0; index < length; index++) {
+      addTransaction(
+          new MicroOperation.Append(nextKey + index, 1),
+          createRead(nextKey + (index + 1) % length, 1L));
+    }
+    nextKey += length;
   }
 
   private void addLongFork() {

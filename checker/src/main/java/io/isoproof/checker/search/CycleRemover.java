@@ -36,6 +36,9 @@ final class CycleRemover {
   private static final int REALTIME_BIT = 1 << EdgeKind.REALTIME;
   private static final int ORDER_BITS = REALTIME_BIT | 1 << EdgeKind.PROCESS;
 
+  /** The scan of another page for its pairs costs as much as one visit for this many rows. */
+  private static final int SCANNED_ROWS_PER_VISIT = 16;
+
   /** The category and the cluster of an uncovered cycle. */
   record ExampleKey(Category category, int clusterIndex) {}
 
@@ -130,7 +133,7 @@ final class CycleRemover {
       IntList pageIndexes,
       List<SearchPass> passes,
       long depthFirstBudget,
-      ResidualGraph.Budget budget,
+      SearchBudget budget,
       PageVersions versions) {
     return new Search(pageIndexes, budget, versions).runPasses(passes, depthFirstBudget);
   }
@@ -138,7 +141,7 @@ final class CycleRemover {
   /** The state of one call of {@link #searchPages}. */
   private final class Search {
     private final IntList pageIndexes;
-    private final ResidualGraph.Budget budget;
+    private final SearchBudget budget;
     private final PageVersions versions;
     private final SearchFootprint footprint;
     private final DirectEdges mainEdges;
@@ -154,7 +157,7 @@ final class CycleRemover {
 
     private LongSet removals = new LongOpenHashSet();
 
-    Search(IntList pageIndexes, ResidualGraph.Budget budget, PageVersions versions) {
+    Search(IntList pageIndexes, SearchBudget budget, PageVersions versions) {
       this.pageIndexes = pageIndexes;
       this.budget = budget;
       this.versions = versions;
@@ -202,7 +205,13 @@ final class CycleRemover {
 
     /** The pairs of later pages would otherwise lead a search through the rest of the history. */
     private void removePairs(int pageIndex, SearchPass pass) {
+      if (budget.isExceeded()) {
+        return;
+      }
       boolean isRecorded = pageIndexes.contains(pageIndex);
+      if (!pairsByPage.containsKey(pageIndex)) {
+        budget.addVisits(graph.getPageSize() / SCANNED_ROWS_PER_VISIT + listPairs(pageIndex).size());
+      }
       for (Cycle pair : listPairs(pageIndex)) {
         if ((pair.patternBits() & pass.patternBits()) != 0
             || (pair.patternBits() == 0 && isRecorded)) {

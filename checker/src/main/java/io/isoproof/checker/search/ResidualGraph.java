@@ -30,23 +30,6 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
   /** Above this length, a simple cycle is not searched for chords. */
   private static final int MAX_MINIMIZED_LENGTH = 64;
 
-  /** The limits of the searches of some pages. */
-  static final class Budget {
-    private final int maxNodeCount;
-    private long remainingVisits;
-
-    /** {@code maxNodeCount} bounds one search's memory, and {@code visitCount} the time of all. */
-    Budget(int maxNodeCount, long visitCount) {
-      this.maxNodeCount = maxNodeCount;
-      remainingVisits = visitCount;
-    }
-
-    /** Returns whether a search may have missed a cycle. */
-    boolean isExceeded() {
-      return remainingVisits < 0;
-    }
-  }
-
   private final DependencyGraph graph;
   private final TimelineUnion timelines;
   private final DepthFirstSearch depthFirst;
@@ -137,11 +120,11 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
    * Returns a simple cycle in edge order, or an empty list if none passes through {@code node}. The
    * cycle itself need not do so. Call this from the listener of the depth-first search.
    */
-  LongList findCycle(long node, Budget budget) {
+  LongList findCycle(long node, SearchBudget budget) {
     startVertex = getVertex(node);
     listedMarks.forEach(NodeMarks::clear);
     cursors.forEach(RealtimePredecessors::reset);
-    int maxNodeCount = Math.clamp(budget.remainingVisits, 1, budget.maxNodeCount);
+    int maxNodeCount = budget.getMaxNodeCount();
     LongList walk =
         breadthFirst.findCycle(
             (_, target, predecessors) -> listPredecessors(target, predecessors),
@@ -149,8 +132,10 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
             ExampleFinder.getStartNode(pass.type(), node),
             maxNodeCount);
     long visitCount = breadthFirst.getVisitCount();
-    budget.remainingVisits =
-        walk.isEmpty() && visitCount >= maxNodeCount ? -1 : budget.remainingVisits - visitCount;
+    budget.addVisits(visitCount);
+    if (walk.isEmpty() && visitCount >= maxNodeCount) {
+      budget.recordFailure();
+    }
     return walk.isEmpty() ? walk : minimizeWalk(walk, budget);
   }
 
@@ -216,7 +201,7 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
   }
 
   /** Returns a shortest cycle among the vertices of the closed {@code walk}. */
-  private LongList minimizeWalk(LongList walk, Budget budget) {
+  private LongList minimizeWalk(LongList walk, SearchBudget budget) {
     LongSet members = new LongOpenHashSet();
     LongList starts = new LongArrayList();
     for (long vertex : walk) {
@@ -232,7 +217,7 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
                 automaton,
                 packNode(starts.getLong(index), state),
                 Integer.MAX_VALUE);
-        budget.remainingVisits -= breadthFirst.getVisitCount();
+        budget.addVisits(breadthFirst.getVisitCount());
         if (!other.isEmpty() && other.size() < walk.size()) {
           return minimizeWalk(other, budget);
         }

@@ -38,7 +38,11 @@ public final class UncoveredCycleSearch {
   private static final int EXTRA_GROUP_VISITS_PER_ROW = 2048;
   private static final int MAX_NODES_PER_ROW = 256;
 
-  private record PageEntry(List<SearchPass> passes, Result result) {}
+  // How many pages may exceed their budgets, before the whole search gives up.
+  private static final int PAGES_PER_FAILED_PAGE = 8;
+  private static final int EXTRA_FAILED_PAGE_COUNT = 8;
+
+  private record PageEntry(List<SearchPass> passes, Result result, SearchBudget budget) {}
 
   private final DependencyGraph graph;
   private final TimelineUnion timelines;
@@ -56,6 +60,8 @@ public final class UncoveredCycleSearch {
 
   /** The results of {@link #finishSearch} for the pages whose own search is incomplete. */
   private final List<Result> groupResults = new ArrayList<>();
+
+  private SearchBudget.Total totalBudget = new SearchBudget.Total(0, 0);
 
   /** Creates a search for {@code types}, all of which {@code search} must cover. */
   public UncoveredCycleSearch(
@@ -97,6 +103,7 @@ public final class UncoveredCycleSearch {
         entriesByPage.remove(page);
       } else if (entry == null
           || !entry.passes().equals(pagePasses)
+          || (hasExceededTotalBudget() && !entry.result().isComplete())
           || entry.result().footprint().isStale(versions, timelines.getMainTimeline())) {
         queries.put(page, pagePasses);
       }
@@ -126,6 +133,11 @@ public final class UncoveredCycleSearch {
     finished.searchEachPage(queries, versions);
     finished.searchIncompletePages(versions);
     return finished;
+  }
+
+  /** Returns whether the last update exceeded the budget for the whole history. */
+  public boolean hasExceededTotalBudget() {
+    return totalBudget.isExceeded();
   }
 
   /** Returns whether {@link #finishSearch} has left no cycle unclassified. */
@@ -173,24 +185,25 @@ public final class UncoveredCycleSearch {
   }
 
   private void searchEachPage(Map<Integer, List<SearchPass>> queries, PageVersions versions) {
+    entriesByPage.keySet().removeAll(queries.keySet());
+    totalBudget = createTotalBudget();
+    entriesByPage.values().forEach(entry -> totalBudget.deductSearch(entry.budget()));
     List<Map.Entry<Integer, List<SearchPass>>> inputs = List.copyOf(queries.entrySet());
-    List<Result> results =
+    List<PageEntry> entries =
         pool.mapInputs(
             inputs,
             query -> search.requestPage(query.getKey()),
-            (worker, query) ->
-                removers
-                    .get(worker)
-                    .searchPages(
-                        IntList.of(query.getKey()),
-                        query.getValue(),
-                        visitsPerPage,
-                        createBudget(VISITS_PER_ROW),
-                        versions));
+            (worker, query) -> {
+              SearchBudget budget = createBudget(VISITS_PER_ROW);
+              Result result =
+                  removers
+                      .get(worker)
+                      .searchPages(
+                          IntList.of(query.getKey()), query.getValue(), visitsPerPage, budget, versions);
+              return new PageEntry(query.getValue(), result, budget);
+            });
     for (int index = 0; index < inputs.size(); index++) {
-      entriesByPage.put(
-          inputs.get(index).getKey(),
-          new PageEntry(inputs.get(index).getValue(), results.get(index)));
+      entriesByPage.put(inputs.get(index).getKey(), entries.get(index));
     }
   }
 
@@ -202,7 +215,7 @@ public final class UncoveredCycleSearch {
   private void searchIncompletePages(PageVersions versions) {
     BitSet openClusters = graph.getClusters().selectClusters();
     groupExamples().keySet().forEach(key -> openClusters.clear(key.clusterIndex()));
-    if (openClusters.isEmpty()) {
+    if (openClusters.isEmpty() || hasExceededTotalBudget()) {
       return;
     }
     List<IntList> groups = new ArrayList<>();
@@ -249,7 +262,7 @@ public final class UncoveredCycleSearch {
               if (hasFailed.get()) {
                 return Optional.empty();
               }
-              ResidualGraph.Budget budget =
+              SearchBudget budget =
                   createBudget(EXTRA_GROUP_VISITS_PER_ROW + (long) VISITS_PER_ROW * pages.size());
               Result result =
                   removers
@@ -263,9 +276,17 @@ public final class UncoveredCycleSearch {
     return hasFailed.get() ? List.of() : results.stream().map(Optional::orElseThrow).toList();
   }
 
-  private ResidualGraph.Budget createBudget(long visitsPerRow) {
-    return new ResidualGraph.Budget(
-        MAX_NODES_PER_ROW * graph.getPageSize(), visitsPerRow * graph.getPageSize());
+  private SearchBudget createBudget(long visitsPerRow) {
+    return new SearchBudget(
+        MAX_NODES_PER_ROW * graph.getPageSize(), visitsPerRow * graph.getPageSize(), totalBudget);
+  }
+
+  /** The history has the visits of one group of all its pages. */
+  private SearchBudget.Total createTotalBudget() {
+    long pageCount = graph.getPageCount();
+    return new SearchBudget.Total(
+        (EXTRA_GROUP_VISITS_PER_ROW + VISITS_PER_ROW * pageCount) * graph.getPageSize(),
+        EXTRA_FAILED_PAGE_COUNT + pageCount / PAGES_PER_FAILED_PAGE);
   }
 
   /** The groups, if there are any, replace every page whose own search is incomplete. */
