@@ -46,6 +46,15 @@ class KnownAnomalyCheckTest {
   }
 
   @Test
+  void cycleIsFoundThroughATransactionOfShorterCoveredOnes() {
+    // 0 -wr-> 1 -wr-> 2 -rw-> 0 and 0 -wr-> 3 -wr-> 4 -rw-> 0 are covered. 0, 5, 6 and 7 are a
+    // fork.
+    addLines("ax1 ay1 az1", "rx1 au1", "ru1 rx", "ry1 av1", "rv1 ry", "rz1 rw", "aw1", "rw1 rz");
+
+    assertThat(listUncoveredPatterns(READ_SKEW)).containsExactly("G-nonadjacent-item [rw, wr]");
+  }
+
+  @Test
   void oneLongCycleIsFoundAmongManyCoveredPairs() {
     for (int index = 0; index < 600; index++) {
       addMissedConflict();

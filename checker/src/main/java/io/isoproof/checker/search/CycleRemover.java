@@ -210,7 +210,8 @@ final class CycleRemover {
       }
       boolean isRecorded = pageIndexes.contains(pageIndex);
       if (!pairsByPage.containsKey(pageIndex)) {
-        budget.addVisits(graph.getPageSize() / SCANNED_ROWS_PER_VISIT + listPairs(pageIndex).size());
+        budget.addVisits(
+            graph.getPageSize() / SCANNED_ROWS_PER_VISIT + listPairs(pageIndex).size());
       }
       for (Cycle pair : listPairs(pageIndex)) {
         if ((pair.patternBits() & pass.patternBits()) != 0

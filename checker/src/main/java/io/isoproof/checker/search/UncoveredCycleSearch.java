@@ -199,7 +199,11 @@ public final class UncoveredCycleSearch {
                   removers
                       .get(worker)
                       .searchPages(
-                          IntList.of(query.getKey()), query.getValue(), visitsPerPage, budget, versions);
+                          IntList.of(query.getKey()),
+                          query.getValue(),
+                          visitsPerPage,
+                          budget,
+                          versions);
               return new PageEntry(query.getValue(), result, budget);
             });
     for (int index = 0; index < inputs.size(); index++) {
