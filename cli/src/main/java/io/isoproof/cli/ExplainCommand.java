@@ -1,5 +1,6 @@
 package io.isoproof.cli;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.run.RunHistory;
@@ -64,7 +65,9 @@ final class ExplainCommand implements Runnable {
     BugSubject subject;
     BugBundle bundle;
     try {
-      new RunFiles(run).findWholeRun().requireInactive();
+      if (Files.isDirectory(run)) {
+        new RunFiles(run).findWholeRun().requireInactive();
+      }
       SubjectSelector.Selection selection = new SubjectSelector(run).selectSubject(proofPath);
       subject = selection.subject();
       ClusterSources sources = new ClusterSources(new RunFiles(selection.directory()), subject);
@@ -110,15 +113,24 @@ final class ExplainCommand implements Runnable {
     if (proof == null) {
       return null;
     }
-    KeyTimelines stored = KeyTimelines.findStoredTimelines(runDirectory).orElse(null);
     if (!RunHistory.isRunDirectory(runDirectory)) {
-      return stored;
+      return findStoredTimelines(runDirectory);
     }
     try (HistorySource history = RunHistory.open(runDirectory)) {
       // A fetch can have failed part way.
-      return stored != null && !history.getGaps().isEmpty()
-          ? stored
-          : KeyTimelines.readFromHistory(history, proof);
+      KeyTimelines stored = history.getGaps().isEmpty() ? null : findStoredTimelines(runDirectory);
+      return stored != null ? stored : KeyTimelines.readFromHistory(history, proof);
+    }
+  }
+
+  private static @Nullable KeyTimelines findStoredTimelines(Path runDirectory) throws IOException {
+    try {
+      return KeyTimelines.findStoredTimelines(runDirectory).orElse(null);
+    } catch (JsonProcessingException exception) {
+      throw new BadInputException(
+          "%s is damaged: %s. Delete it, or run 'isoproof fetch' first."
+              .formatted(
+                  runDirectory.resolve(KeyTimelines.FILE_NAME), exception.getOriginalMessage()));
     }
   }
 

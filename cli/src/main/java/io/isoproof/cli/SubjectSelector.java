@@ -48,7 +48,7 @@ final class SubjectSelector {
           run
               + " is not a run directory."
               + (Files.isRegularFile(run)
-                  ? " For a Jepsen history, run 'isoproof import' first."
+                  ? " A proof follows its run, as in 'isoproof explain RUN PROOF'. For a Jepsen history, run 'isoproof import' first."
                   : ""));
     }
     this.run = run;

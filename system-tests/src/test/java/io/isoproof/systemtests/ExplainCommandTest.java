@@ -110,6 +110,8 @@ class ExplainCommandTest {
     assertThat(runCommand(254, "explain", run, "-d", "used")).contains("is not empty");
     assertThat(runCommand(254, "explain", run, "-d", notes)).contains("is not a directory");
     assertThat(runCommand(254, "explain", "used", "-d", "new")).contains("not a run directory");
+    assertThat(runCommand(254, "explain", otherProof, "-d", "new"))
+        .contains("'isoproof explain RUN PROOF'");
     assertThat(runCommand(254, "explain", extractRun("valid"), "-d", "new"))
         .contains("nothing to explain");
     assertThat(runCommand(254, "explain", otherRun, "absent.json", "-d", "new"))
@@ -147,6 +149,10 @@ class ExplainCommandTest {
     assertThat(directory.resolve("bundle/timelines.txt")).content().contains("  T1  ", "append ");
     assertThat(directory.resolve("bundle/logs/n1.log")).isNotEmptyFile();
     assertThat(directory.resolve("bundle/test.yaml")).content().doesNotContain("fleet");
+
+    Files.writeString(runDirectory.resolve("timelines.json"), "{}");
+    assertThat(runCommand(254, "explain", runDirectory, "-d", "other"))
+        .contains("timelines.json is damaged");
   }
 
   private static Instant findStart(JsonNode transactions, boolean sweep) {

@@ -222,7 +222,9 @@ public final class BugBundle {
     LogExcerpt excerpt =
         new LogExcerpt(
             maxByteCount, moments.listWriteMillisOnNode(logs.getFirst().node(), subject));
-    logs.forEach(log -> excerpt.addLines(moments.createLogReader(log, subject)));
+    excerpt.addLogs(
+        logs.stream().map(log -> moments.createLogReader(log, subject)).toList(),
+        subject.findRunPeriod());
     return excerpt.formatText(redactor);
   }
 

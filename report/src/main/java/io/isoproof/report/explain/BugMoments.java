@@ -12,7 +12,6 @@ import io.isoproof.run.incident.ProofWrites;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.schedule.TargetRole;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -239,12 +238,6 @@ record BugMoments(List<Long> writeMillis, List<NearbyFault> faults, List<TimeWin
           .filter(shift.period::overlapsWindow)
           .forEach(window -> windows.add(window.shiftBy(shift.offsetMillis)));
     }
-    long runStartMillis =
-        subject.results().findDetails().map(details -> details.run().startTimeMillis()).orElse(0L);
-    return new LogReader(
-        log,
-        TimeWindow.mergeWindows(windows),
-        2 * maxOffsetMillis + LEAD_MILLIS,
-        Instant.ofEpochMilli(runStartMillis));
+    return new LogReader(log, TimeWindow.mergeWindows(windows), 2 * maxOffsetMillis + LEAD_MILLIS);
   }
 }

@@ -59,6 +59,20 @@ public record BugSubject(
     return results.findDetails().map(details -> details.run().workloadStartTimeMillis());
   }
 
+  /** Returns the wall times from the run's start to that of its last phase, or else zeros. */
+  TimeWindow findRunPeriod() {
+    RunDetails details = results.details();
+    if (details == null) {
+      return new TimeWindow(0, 0);
+    }
+    long startMillis = details.run().startTimeMillis();
+    return new TimeWindow(
+        startMillis,
+        details.phases().stream()
+            .mapToLong(phase -> phase.value().timeMillis())
+            .reduce(startMillis, Math::max));
+  }
+
   /** Returns the anomaly's type, or the finding's check or kind. */
   public String formatName() {
     if (proof != null) {

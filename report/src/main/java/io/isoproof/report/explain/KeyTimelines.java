@@ -40,6 +40,13 @@ public record KeyTimelines(Map<String, KeyTimeline> timelinesByKey, boolean comp
 
   private static final int MAX_ENTRY_COUNT = 500;
 
+  /** Bounds the operations and errors of one key, which long lists would make megabytes. */
+  private static final int MAX_TEXT_LENGTH = 100_000;
+
+  public KeyTimelines {
+    Objects.requireNonNull(timelinesByKey, "timelinesByKey is missing");
+  }
+
   /** Searches the whole history. */
   public static KeyTimelines readFromHistory(HistorySource history, Proof proof) {
     return scanHistory(history, List.of(proof), Long.MAX_VALUE);
@@ -104,6 +111,7 @@ public record KeyTimelines(Map<String, KeyTimeline> timelinesByKey, boolean comp
       timeline.entries().sort(order);
       removeRereads(timeline.entries(), proofIds);
     }
+    timelinesByKey.replaceAll((_, timeline) -> limitTextLength(timeline, proofIds));
     return new KeyTimelines(timelinesByKey, blocks.cardinality() == history.getBlockCount());
   }
 
@@ -168,6 +176,30 @@ public record KeyTimelines(Map<String, KeyTimeline> timelinesByKey, boolean comp
         .limit(MAX_ENTRY_COUNT)
         .mapToObj(ranks::get)
         .collect(Collectors.toSet());
+  }
+
+  /** Keeps ever farther neighbors of the proofs' transactions, up to {@link #MAX_TEXT_LENGTH}. */
+  private static KeyTimeline limitTextLength(KeyTimeline timeline, Set<String> proofIds) {
+    List<KeyTimeline.Entry> entries = timeline.entries();
+    int[] centers =
+        IntStream.range(0, entries.size())
+            .filter(index -> proofIds.contains(entries.get(index).id()))
+            .toArray();
+    BitSet keptIndexes = new BitSet();
+    long textLength = 0;
+    for (var indexes =
+            streamNeighbors(centers.length == 0 ? new int[] {0} : centers, entries.size())
+                .iterator();
+        indexes.hasNext() && textLength < MAX_TEXT_LENGTH; ) {
+      int index = indexes.nextInt();
+      KeyTimeline.Entry entry = entries.get(index);
+      keptIndexes.set(index);
+      textLength += entry.operations().length() + Objects.toString(entry.error(), "").length();
+    }
+    return new KeyTimeline(
+        timeline.key(),
+        keptIndexes.stream().mapToObj(entries::get).toList(),
+        timeline.omittedCount() + entries.size() - keptIndexes.cardinality());
   }
 
   /** Returns each index below {@code count} once, by its distance from the nearest center. */

@@ -7,11 +7,15 @@ import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.history.Texts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.UnaryOperator;
 
@@ -54,7 +58,28 @@ final class LogExcerpt {
     this.writeMillis = writeMillis;
   }
 
-  void addLines(LogReader reader) {
+  /** Adds all logs of the node, which were written during {@code run}. */
+  void addLogs(List<LogReader> readers, TimeWindow run) {
+    Instant runStart = Instant.ofEpochMilli(run.startMillis());
+    List<Long> timesMillis = new ArrayList<>();
+    for (LogReader reader : readers) {
+      try {
+        timesMillis.addAll(reader.listLocalEndMillis(new LogTimestamps(runStart, ZoneOffset.UTC)));
+      } catch (IOException | UncheckedIOException _) {
+        // addLines reports the error.
+      }
+    }
+    Optional<LogZone> zone = LogZone.inferZone(timesMillis, run, ZoneId.systemDefault());
+    zone.flatMap(LogZone::formatRemark).ifPresent(remarks::add);
+    LogTimestamps timestamps =
+        new LogTimestamps(
+            runStart,
+            zone.map(LogZone::offset)
+                .orElseGet(() -> ZoneId.systemDefault().getRules().getOffset(runStart)));
+    readers.forEach(reader -> addLines(reader, timestamps));
+  }
+
+  private void addLines(LogReader reader, LogTimestamps timestamps) {
     String fileName = String.valueOf(reader.log().file().getFileName());
     int fileIndex = fileNames.size();
     fileNames.add(fileName);
@@ -62,6 +87,7 @@ final class LogExcerpt {
     String untimedRemark = fileName + " is not selected by time, so these are its last lines.";
     try {
       reader.readLines(
+          timestamps,
           (text, windowIndex, timeMillis) -> {
             if (windowIndex == LogReader.NO_WINDOW && !remarks.contains(untimedRemark)) {
               remarks.add(untimedRemark);
@@ -82,9 +108,17 @@ final class LogExcerpt {
   }
 
   private void addLine(String text, int fileIndex, int occurrence, long distanceMillis) {
-    int size = Texts.truncateText(text, MAX_LINE_LENGTH).getBytes(UTF_8).length + 1;
-    lines.add(new Line(text, fileIndex, lineCount++, occurrence, distanceMillis, size));
-    byteCount += size;
+    int size = countBytes(text);
+    keepLine(new Line(text, fileIndex, lineCount++, occurrence, distanceMillis, size));
+  }
+
+  private static int countBytes(String text) {
+    return Texts.truncateText(text, MAX_LINE_LENGTH).getBytes(UTF_8).length + 1;
+  }
+
+  private void keepLine(Line line) {
+    lines.add(line);
+    byteCount += line.byteCount;
     while (byteCount > maxByteCount) {
       byteCount -= lines.remove().byteCount;
     }
@@ -109,12 +143,31 @@ final class LogExcerpt {
     return (text.length() > MAX_KIND_LENGTH || hasDigit ? hash : hash * 1_000_003 + wordHash) << 8;
   }
 
+  /** Redaction is too slow for every line that is read, and can make a line longer. */
+  private void redactLines(UnaryOperator<String> redactor) {
+    List<Line> originals = List.copyOf(lines);
+    lines.clear();
+    byteCount = 0;
+    for (Line line : originals) {
+      String text = redactor.apply(line.text);
+      keepLine(
+          new Line(
+              text,
+              line.fileIndex,
+              line.index,
+              line.occurrence,
+              line.distanceMillis,
+              countBytes(text)));
+    }
+  }
+
   /** Returns the kept lines in their order, after remarks that start with {@code #}. */
   String formatText(UnaryOperator<String> redactor) {
+    redactLines(redactor);
     StringBuilder text = new StringBuilder();
     remarks.forEach(remark -> text.append("# ").append(remark).append('\n'));
     if (lineCount == 0) {
-      text.append("# The node logged nothing then.\n");
+      text.append("# The logs have no line from that time.\n");
     } else if (lines.size() < lineCount) {
       text.append(
           "# %s of %s lines. Repeated lines that are far from the write are left out.\n"
@@ -126,7 +179,7 @@ final class LogExcerpt {
         fileIndex = line.fileIndex;
         text.append("# From ").append(fileNames.get(fileIndex)).append('\n');
       }
-      text.append(Texts.truncateText(redactor.apply(line.text), MAX_LINE_LENGTH)).append('\n');
+      text.append(Texts.truncateText(line.text, MAX_LINE_LENGTH)).append('\n');
     }
     return text.toString();
   }

@@ -9,7 +9,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -21,7 +21,7 @@ import org.apache.commons.io.input.BoundedInputStream;
  * @param windows disjoint and ascending. Without any, the end of the log is read
  * @param disorderMillis how much older than an earlier line a line can be
  */
-record LogReader(NodeLog log, List<TimeWindow> windows, long disorderMillis, Instant runStart) {
+record LogReader(NodeLog log, List<TimeWindow> windows, long disorderMillis) {
   /** The window index of the lines of a log that is not read by time. */
   static final int NO_WINDOW = -1;
 
@@ -33,20 +33,39 @@ record LogReader(NodeLog log, List<TimeWindow> windows, long disorderMillis, Ins
     void acceptLine(String line, int windowIndex, long timeMillis);
   }
 
-  /** Passes each line to {@code consumer} once, in the order of the file. */
-  void readLines(LineConsumer consumer) throws IOException {
+  /** Returns the first and the last timestamp without an offset near the two ends of the log. */
+  List<Long> listLocalEndMillis(LogTimestamps timestamps) throws IOException {
+    List<Long> timesMillis = new ArrayList<>();
     NodeLog.Decompressor decompressor = log.decompressor();
     if (decompressor != null) {
-      decompressor.readText(log.file(), text -> readCompressed(text, consumer));
+      decompressor.readText(
+          log.file(),
+          text ->
+              timestamps
+                  .findLocalMillis(new String(text.readNBytes(PROBE_BYTES), UTF_8).lines().toList())
+                  .ifPresent(timesMillis::add));
+    } else {
+      timestamps.findLocalMillis(readProbe(0)).ifPresent(timesMillis::add);
+      timestamps.findLocalMillis(readLastProbe().reversed()).ifPresent(timesMillis::add);
+    }
+    return timesMillis;
+  }
+
+  /** Passes each line to {@code consumer} once, in the order of the file. */
+  void readLines(LogTimestamps timestamps, LineConsumer consumer) throws IOException {
+    NodeLog.Decompressor decompressor = log.decompressor();
+    if (decompressor != null) {
+      decompressor.readText(
+          log.file(),
+          text ->
+              filterLines(
+                  new BufferedReader(new InputStreamReader(text, UTF_8)), timestamps, consumer));
       return;
     }
-    List<String> firstLines = readProbe(0);
-    LogTimestamps timestamps = LogTimestamps.calibrateZone(firstLines, runStart);
     long tailOffset = Math.max(0, log.length() - TAIL_BYTES);
     if (windows.isEmpty()
-        || (findFirstTime(timestamps, firstLines).isEmpty()
-            && findFirstTime(timestamps, readProbe(Math.max(0, log.length() - PROBE_BYTES)))
-                .isEmpty())) {
+        || (findFirstTime(timestamps, readProbe(0)).isEmpty()
+            && findFirstTime(timestamps, readLastProbe()).isEmpty())) {
       try (BufferedReader lines = openRange(tailOffset, log.length())) {
         lines.lines().forEach(line -> consumer.acceptLine(line, NO_WINDOW, 0));
       }
@@ -64,17 +83,6 @@ record LogReader(NodeLog log, List<TimeWindow> windows, long disorderMillis, Ins
           Math.max(rangeEnd, searchOffset(timestamps, window.endMillis() + disorderMillis, true));
     }
     readRange(rangeStart, rangeEnd, timestamps, consumer);
-  }
-
-  private void readCompressed(InputStream input, LineConsumer consumer) throws IOException {
-    InputStream text = new BufferedInputStream(input);
-    text.mark(PROBE_BYTES);
-    List<String> firstLines = new String(text.readNBytes(PROBE_BYTES), UTF_8).lines().toList();
-    text.reset();
-    filterLines(
-        new BufferedReader(new InputStreamReader(text, UTF_8)),
-        LogTimestamps.calibrateZone(firstLines, runStart),
-        consumer);
   }
 
   private void readRange(long start, long end, LogTimestamps timestamps, LineConsumer consumer)
@@ -119,6 +127,10 @@ record LogReader(NodeLog log, List<TimeWindow> windows, long disorderMillis, Ins
 
   private static OptionalLong findFirstTime(LogTimestamps timestamps, List<String> lines) {
     return lines.stream().flatMapToLong(line -> timestamps.parseMillis(line).stream()).findFirst();
+  }
+
+  private List<String> readLastProbe() throws IOException {
+    return readProbe(Math.max(0, log.length() - PROBE_BYTES));
   }
 
   private List<String> readProbe(long offset) throws IOException {

@@ -1,10 +1,9 @@
 package io.isoproof.report.explain;
 
 import java.time.DateTimeException;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
@@ -19,11 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param runStart supplies the year of a format without one
  * @param zone applies to timestamps without an offset
  */
-record LogTimestamps(Instant runStart, ZoneId zone) {
+record LogTimestamps(Instant runStart, ZoneOffset zone) {
   /** A later timestamp is part of the message. */
   private static final int MAX_PREFIX_LENGTH = 120;
 
-  private static final int ZONE_STEP_SECONDS = 15 * 60;
   private static final String MONTHS = "Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec";
   private static final String TIME =
       "(?<hour>\\d{1,2}):(?<minute>\\d\\d):(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?"
@@ -40,25 +38,13 @@ record LogTimestamps(Instant runStart, ZoneId zone) {
 
   private record Timestamp(LocalDateTime time, @Nullable ZoneOffset offset) {}
 
-  /**
-   * Returns the timestamps of a log that starts with {@code firstLines}. A node's log starts within
-   * minutes of its run, and zones are quarters of an hour apart, so the first timestamp shows its
-   * zone. The zone of an older log is taken to be this machine's.
-   */
-  static LogTimestamps calibrateZone(List<String> firstLines, Instant runStart) {
-    LogTimestamps local = new LogTimestamps(runStart, ZoneId.systemDefault());
-    for (String line : firstLines) {
-      Timestamp first = local.parseTimestamp(line).orElse(null);
-      if (first != null && first.offset == null) {
-        long seconds = Duration.between(runStart, first.time.toInstant(ZoneOffset.UTC)).toSeconds();
-        // The node's clock may be up to 3 minutes behind the coordinator's.
-        long zoneSeconds = Math.floorDiv(seconds + 180, ZONE_STEP_SECONDS) * ZONE_STEP_SECONDS;
-        return zoneSeconds < -12 * 3600 || zoneSeconds > 14 * 3600
-            ? local
-            : new LogTimestamps(runStart, ZoneOffset.ofTotalSeconds((int) zoneSeconds));
-      }
-    }
-    return local;
+  /** Returns the time of the first of {@code lines} that has a timestamp without an offset. */
+  OptionalLong findLocalMillis(List<String> lines) {
+    return lines.stream()
+        .flatMap(line -> parseTimestamp(line).stream())
+        .filter(stamp -> stamp.offset == null)
+        .mapToLong(stamp -> stamp.time.toInstant(zone).toEpochMilli())
+        .findFirst();
   }
 
   /** Returns the milliseconds since 1970 at which {@code line} was written, if it states them. */
@@ -83,17 +69,23 @@ record LogTimestamps(Instant runStart, ZoneId zone) {
     return Optional.empty();
   }
 
+  private int findNearestYear(int monthNumber) {
+    OffsetDateTime start = runStart.atOffset(ZoneOffset.UTC);
+    return start.getYear() + (start.getMonthValue() - monthNumber) / 6;
+  }
+
   private Timestamp convertMatch(Matcher match) {
     String year = match.group("year");
     String month = match.group("month");
+    int monthNumber = month.length() == 3 ? MONTHS.indexOf(month) / 4 + 1 : Integer.parseInt(month);
     String fraction = match.group("fraction");
     String offset = match.group("zone");
     return new Timestamp(
         LocalDateTime.of(
             year.isEmpty()
-                ? runStart.atZone(ZoneOffset.UTC).getYear()
+                ? findNearestYear(monthNumber)
                 : Integer.parseInt(year) + (year.length() == 2 ? 2000 : 0),
-            month.length() == 3 ? MONTHS.indexOf(month) / 4 + 1 : Integer.parseInt(month),
+            monthNumber,
             Integer.parseInt(match.group("day")),
             Integer.parseInt(match.group("hour")),
             Integer.parseInt(match.group("minute")),

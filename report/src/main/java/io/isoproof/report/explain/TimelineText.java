@@ -32,7 +32,7 @@ final class TimelineText {
         .forEach(labelled -> labelsById.put(labelled.transaction().id(), labelled.label()));
     StringBuilder text =
         new StringBuilder(
-            "Each key's transactions, by their start on the clients' wall clocks.\nThe final sweep's reads are not listed if they repeat a node's result, or were recorded as a digest.\n");
+            "Each key's transactions, by their start on the clients' wall clocks.\nThe final sweep's reads are not listed if they repeat a node's result, or were recorded as a digest.\nFor a key without a row, a query shows 'no row', and a read by key [].\n");
     if (!isComplete) {
       text.append(
           "Only the parts of the history near the proof's transactions were searched. After 'isoproof fetch', 'isoproof explain' searches all of it.\n");

@@ -1,6 +1,7 @@
 package io.isoproof.report.explain;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,7 +10,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
@@ -44,9 +48,70 @@ class LogExcerptTest {
         "17:M 10 Jan 2027 07:19:37.000 * Ready",
         "Jan 10 07:19:37 host server[17]: started"
       })
-  void readsTheTimeInCommonFormatsAndZones(String line) {
-    assertThat(LogTimestamps.calibrateZone(List.of("banner", line), RUN_START).parseMillis(line))
-        .hasValue(START_MILLIS + 37_000);
+  void readsTheTimeInCommonFormatsAndZones(String line) throws IOException {
+    NodeLog log = writeLog(List.of("banner", line));
+
+    assertThat(excerptLogs(List.of(log), 60_000, createWindow(37_000, 37_000)))
+        .endsWith(line + "\n")
+        .doesNotContain("banner", "assumed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Z", "+05:30", "-08:00"})
+  void rotatedLogsWithoutAZoneGiveOnlyTheLinesOfTheWindow(ZoneOffset zone) throws IOException {
+    List<NodeLog> logs =
+        List.of(writeLocalLog("n1.log", zone, 50, 120), writeLocalLog("n1.log.1", zone, 0, 49));
+
+    String text = excerptLogs(logs, 7_200_000, createWindow(3_600_000, 3_600_000));
+
+    assertThat(text.lines().filter(line -> !line.startsWith("#")))
+        .singleElement()
+        .asString()
+        .endsWith("minute 60");
+    assertThat(text).doesNotContain("assumed");
+    assertThat(text.contains("are in UTC" + zone)).isEqualTo(!zone.equals(ZoneOffset.UTC));
+  }
+
+  @Test
+  void logThatLacksTheStartOfTheRunStatesItsAssumedZone() throws IOException {
+    NodeLog log = writeLocalLog("n1.log", ZoneId.systemDefault(), 50, 120);
+
+    assertThat(excerptLogs(List.of(log), 7_200_000, createWindow(3_600_000, 3_600_000)))
+        .startsWith("# Timestamps without a zone are assumed to be in UTC")
+        .endsWith("minute 60\n");
+  }
+
+  @Test
+  void logInAnotherZoneIsAlignedWithTheNearerEndOfTheRun() {
+    long offsetMillis = 9 * 3_600_000;
+    TimeWindow run = createWindow(0, 7_200_000);
+    long middleMillis = START_MILLIS + 3_000_000 + offsetMillis;
+
+    for (long endMillis : List.of(run.startMillis(), run.endMillis())) {
+      assertThat(
+              LogZone.inferZone(
+                  List.of(middleMillis + 60_000, endMillis + offsetMillis), run, ZoneOffset.UTC))
+          .contains(new LogZone(ZoneOffset.ofHours(9), /* isCertain= */ false));
+    }
+  }
+
+  @Test
+  void timestampWithoutAYearFollowsTheRunIntoTheNextYear() {
+    LogTimestamps timestamps =
+        new LogTimestamps(Instant.parse("2026-12-31T23:00:00Z"), ZoneOffset.UTC);
+
+    assertThat(timestamps.parseMillis("Jan  1 00:10:00 host server[17]: started"))
+        .hasValue(Instant.parse("2027-01-01T00:10:00Z").toEpochMilli());
+  }
+
+  @Test
+  void redactedLinesStayWithinTheLimit() throws IOException {
+    LogExcerpt excerpt = new LogExcerpt(10_000, List.of());
+    NodeLog log = writeLog(Collections.nCopies(1_000, formatLine(START_MILLIS, "a a a a a")));
+    excerpt.addLogs(List.of(new LogReader(log, List.of(), 0)), createWindow(0, 1));
+
+    assertThat(excerpt.formatText(line -> line.replace("a", "[redacted]")))
+        .hasSizeBetween(9_000, 10_200);
   }
 
   @ParameterizedTest
@@ -158,7 +223,32 @@ class LogExcerptTest {
 
   private static String excerptLog(NodeLog log, List<TimeWindow> windows, long maxByteCount) {
     LogExcerpt excerpt = new LogExcerpt(maxByteCount, List.of(START_MILLIS + 7_000));
-    excerpt.addLines(new LogReader(log, windows, /* disorderMillis= */ 5_000, RUN_START));
+    excerpt.addLogs(
+        List.of(new LogReader(log, windows, /* disorderMillis= */ 5_000)), createWindow(0, 1));
     return excerpt.formatText(UnaryOperator.identity());
+  }
+
+  private static String excerptLogs(List<NodeLog> logs, long runMillis, TimeWindow window) {
+    LogExcerpt excerpt = new LogExcerpt(Long.MAX_VALUE, List.of());
+    excerpt.addLogs(
+        logs.stream().map(log -> new LogReader(log, List.of(window), 0)).toList(),
+        createWindow(0, runMillis));
+    return excerpt.formatText(UnaryOperator.identity());
+  }
+
+  /** Writes a line without a zone for each minute of the run in a range. */
+  private NodeLog writeLocalLog(String name, ZoneId zone, int firstMinute, int lastMinute)
+      throws IOException {
+    Path file =
+        Files.write(
+            directory.resolve(name),
+            IntStream.rangeClosed(firstMinute, lastMinute)
+                .mapToObj(
+                    minute ->
+                        ISO_LOCAL_DATE_TIME.format(RUN_START.plusSeconds(60L * minute).atZone(zone))
+                            + " minute "
+                            + minute)
+                .toList());
+    return new NodeLog("n1", file, Files.size(file), null);
   }
 }

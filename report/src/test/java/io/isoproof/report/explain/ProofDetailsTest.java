@@ -26,8 +26,11 @@ import io.isoproof.workload.shape.FixedShape;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -78,6 +81,26 @@ class ProofDetailsTest {
         .extracting(KeyTimeline.Entry::id)
         .contains("0:1900", "0:2000", "0:2100", "0:3900", "0:4001");
     assertThat(timeline.omittedCount()).isEqualTo(3_502);
+  }
+
+  @Test
+  void timelineOfLongListsIsBoundedAndKeepsTheProofsTransactions() {
+    List<Long> elements = LongStream.range(1_000_000, 1_000_050).boxed().toList();
+    elements.forEach(element -> addTransaction(Outcome.OK, false, new Append(KEY, element)));
+    MicroOperation[] reads =
+        Collections.nCopies(8, new Read(KEY, elements)).toArray(MicroOperation[]::new);
+    IntStream.range(0, 500).forEach(_ -> addTransaction(Outcome.OK, false, reads));
+    addTransaction(Outcome.FAIL, false, new Append(KEY, 1));
+    addTransaction(
+        Outcome.OK, false, new Read(KEY, Stream.concat(elements.stream(), Stream.of(1L)).toList()));
+
+    KeyTimelines timelines =
+        KeyTimelines.readFromHistory(createHistory(), findProof(AnomalyType.G1A));
+
+    assertThat(String.join("", listOperations(timelines))).hasSizeBetween(90_000, 110_000);
+    KeyTimeline timeline = timelines.timelinesByKey().get(Long.toString(KEY));
+    assertThat(timeline.entries()).extracting(KeyTimeline.Entry::id).endsWith("0:550", "0:551");
+    assertThat(timeline.omittedCount() + timeline.entries().size()).isEqualTo(552);
   }
 
   @Test
