@@ -5,7 +5,7 @@
   <section id="resources">
     <h2>Resource use</h2>
     <p class="note">Mean / peak, summed over each role's processes. A machine's CPU use includes its kernel and all its processes; near 100%, it limits the run.</p>
-    <div class="scroll">
+    <div class="scroll tall">
       <table>
         <thead><tr><th>Role</th><th>Processes</th><th>Cores</th><th>Memory</th><th>Busiest machine's CPU</th></tr></thead>
         <tbody>

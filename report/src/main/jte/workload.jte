@@ -10,7 +10,7 @@
   <section id="workload">
     <h2>Transactions by shape, node and error</h2>
     <p class="note">Without the final sweep. If a plugin does not identify conflicts, they count as other failures.</p>
-    <div class="scroll">
+    <div class="scroll tall">
       <table id="shapes">
         <thead><tr><th>Shape</th><th>Committed</th><th>Conflicts</th><th>Conflict share</th><th>Other failures</th><th>Indeterminate</th></tr></thead>
         <tbody>

@@ -21,6 +21,20 @@ class HtmlReportTest {
   @TempDir private Path directory;
 
   @Test
+  void cycleListsNoFaultOfALaterReadThatOnlyShowsItsOrder() throws IOException {
+    Document page =
+        renderPage(
+            new RunFixture()
+                .addTransactions("[:append :x 1] [:append :y 2]", "[:append :x 2] [:append :y 1]")
+                .addTransactions("[:r :z []]", "[:r :z []]", "[:r :x [1 2]] [:r :y [1 2]]")
+                .addHealedFault(FaultTypes.PAUSE, 9, 12, true)
+                .addHealedFault(FaultTypes.CRASH, 13, 20, true));
+
+    assertThat(page.expectFirst("#G0 .active-faults").text())
+        .isEqualTo("Faults active then: #1 pause n1");
+  }
+
+  @Test
   void explainsACycleWithItsContext() throws IOException {
     Document page =
         renderPage(

@@ -1,6 +1,7 @@
 package io.isoproof.report.html;
 
 import io.isoproof.history.Timing;
+import io.isoproof.proof.Claim;
 import io.isoproof.proof.ProofTransaction;
 import io.isoproof.proof.explain.Explanation;
 import io.isoproof.proof.explain.Explanation.LabelledTransaction;
@@ -9,10 +10,10 @@ import io.isoproof.proof.explain.Span;
 import io.isoproof.report.IncidentRow;
 import io.isoproof.report.ProofFile;
 import io.isoproof.run.incident.ProofWrites;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
-import java.util.stream.LongStream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One anomaly as the templates show it. */
@@ -66,27 +67,30 @@ public record AnomalyView(
   }
 
   /**
-   * Describes the faults that were active during the write, or during a cycle without its sweep.
+   * Describes the faults that were active during the write, or during a transaction of a cycle. A
+   * read that only shows an order can be hours later, so it does not count.
    */
   public String describeActiveFaults() {
-    ProofTransaction writer = ProofWrites.selectWriter(file.proof());
-    LongSummaryStatistics times =
+    Set<Long> ranks = new HashSet<>(Set.of(ProofWrites.selectWriter(file.proof()).rank()));
+    if (file.proof().claim() instanceof Claim.Cycle cycle) {
+      cycle.edges().forEach(edge -> ranks.add(edge.from()));
+    }
+    List<Timing> timings =
         file.proof().transactions().stream()
-            .filter(
-                transaction ->
-                    transaction.rank() == writer.rank()
-                        || (file.proof().type().isCycle() && !transaction.sweep()))
+            .filter(transaction -> ranks.contains(transaction.rank()))
             .map(ProofTransaction::timing)
             .filter(timing -> timing.wallStartMicros() != Timing.UNKNOWN)
-            .flatMapToLong(
-                timing ->
-                    LongStream.of(
-                        timing.wallStartMicros(),
-                        timing.wallStartMicros() + Math.max(0, timing.latencyMicros())))
-            .summaryStatistics();
+            .toList();
     List<String> labels =
         faults.stream()
-            .filter(fault -> fault.overlapsInterval(times.getMin(), times.getMax()))
+            .filter(
+                fault ->
+                    timings.stream()
+                        .anyMatch(
+                            timing ->
+                                fault.overlapsInterval(
+                                    timing.wallStartMicros(),
+                                    timing.wallStartMicros() + Math.max(0, timing.latencyMicros()))))
             .map(FaultView::formatLabel)
             .toList();
     if (labels.size() > MAX_LISTED_FAULTS) {
