@@ -13,11 +13,12 @@ Options marked "tried" were built. The others were rejected by reasoning.
 | Timelines on a fleet | The checker stores them with its results | A request to a recorder's agent: it needs the coordinator's address, an idle fleet and a history that retention has kept, and fails in a CI artifact |
 | How much the checker searches | 5 million transactions: half around the first proof, half around all proofs in the order of their incidents | The whole night, about 13 s of CPU. 20 million (tried), below |
 | The time of a log line | Its timestamp, found by binary search | Offsets that agents record each second: redaction moves them, idle agents pay for them, and stored runs have none |
-| A timestamp without a zone | The quarter-hour offset that puts the log's first line at the run's start | This machine's zone, which is wrong on a laptop that reads a fleet's run |
+| A timestamp without a zone | The quarter-hour offset that puts all of the node's logs inside the run. If several do, the excerpt says which it assumes | This machine's zone, which is wrong on a laptop that reads a fleet's run. The offset that puts each file's first line at the run's start (tried): a log that was rotated after 50 minutes gave lines that were 45 minutes late |
 | Which times | The appends that the proof's sentences cite, and the start and the heal of their fault | The proof's transactions: two incompatible reads quote no writer. The write alone: MongoDB rolls back after the heal |
 | Too many lines | The first 10 of each kind, and then those nearest to a write | Ever fewer occurrences of each kind (tried): with `log_statement=all`, that favors the start of the window over the write. A pattern for each database |
 | Statements | `StatementFormatter`, which shares its SQL and BSON with the clients | Recording the text in the history. Asking an `external` program, whose command no run stores |
 | The test file | Generated from the stored configuration, for one cluster | A copy of the user's file, which has commands, a fleet and no overrides. A shortened run: only an experiment can tell what the bug needs |
+| A proof of long lists | gzip above 1 MB: 9.2 MB became 2.2 MB | Leaving out uncited reads, after which the proof no longer matches the history |
 | An existing directory | Refused unless empty | Replacing an earlier bundle, to which the user has added notes |
 
 The sweep rereads an incomplete key on each node until its timeout. Those reads were over 300 of the rows of the first real timeline, so a node's repeated result is left out.

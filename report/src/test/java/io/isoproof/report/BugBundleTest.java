@@ -1,16 +1,20 @@
 package io.isoproof.report;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.StatementFormatter;
 import io.isoproof.api.Transaction;
+import io.isoproof.proof.Proof;
+import io.isoproof.proof.json.ProofJson;
 import io.isoproof.report.explain.BugBundle;
 import io.isoproof.report.explain.BugSubject;
 import io.isoproof.report.explain.NodeLog;
 import io.isoproof.report.explain.TestedCluster;
 import io.isoproof.run.config.LocalSettings;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,6 +67,32 @@ class BugBundleTest {
       assertThat(files.mapToLong(file -> file.toFile().length()).sum())
           .isBetween(2_000_000L, 5_000_000L);
     }
+  }
+
+  @Test
+  void proofWithLongListsIsCompressed() throws Exception {
+    List<Integer> elements = IntStream.range(100_000, 102_000).boxed().toList();
+    CheckReport report =
+        new RunFixture()
+            .addTransactions(
+                elements.stream().map("[:append :z %d]"::formatted).collect(joining(" ")),
+                "[:append :x 1] [:append :y 2]",
+                "[:r :x []] [:r :y [2]]" + "[:r :z %s]".formatted(elements).repeat(60))
+            .writeReport(directory.resolve("run"));
+    Proof proof = report.findLeadingProof().orElseThrow().proof();
+    BugSubject subject = new BugSubject(RunResults.summarizeReport(report), proof, null, null);
+
+    BugBundle bundle =
+        BugBundle.assembleBundle(subject, null, null, UnaryOperator.identity(), List.of());
+    bundle.writeFiles(directory.resolve("bundle"));
+
+    assertThat(bundle.countBytes()).isLessThan(1_000_000);
+    assertThat(directory.resolve("bundle/README.md")).content().contains("`gunzip proof.json.gz");
+    try (InputStream json =
+        new GZIPInputStream(Files.newInputStream(directory.resolve("bundle/proof.json.gz")))) {
+      Files.copy(json, directory.resolve("proof.json"));
+    }
+    assertThat(ProofJson.readProof(directory.resolve("proof.json"))).isEqualTo(proof);
   }
 
   @Test

@@ -99,6 +99,26 @@ class ExplainCommandTest {
   }
 
   @Test
+  void passwordInATransactionsErrorIsInNoFile() throws Exception {
+    Files.writeString(
+        directory.resolve("history.edn"),
+        """
+        {:type :invoke, :process 0, :value [[:append 1 1]]}
+        {:type :fail, :process 0, :value [[:append 1 1]], :error "lost db://user:hunter2@host"}
+        {:type :invoke, :process 0, :value [[:r 1 nil]]}
+        {:type :ok, :process 0, :value [[:r 1 [1]]]}
+        """);
+    runCommand(0, "import", "history.edn", "run");
+
+    runCommand(0, "explain", "run", "-d", "bundle");
+
+    assertThat(directory.resolve("bundle/timelines.txt")).content().contains("user:[redacted]@");
+    assertThat(listFiles(directory.resolve("bundle")))
+        .allSatisfy(file -> assertThat(file).content().doesNotContain("hunter2"));
+    runCommand(0, "verify", "bundle/proof.json");
+  }
+
+  @Test
   void badInputIsRefusedAndChangesNothing() throws Exception {
     Path run = extractRun("lost-write");
     Path otherRun = extractRun("stale-cluster");

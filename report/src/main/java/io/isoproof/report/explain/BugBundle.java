@@ -16,6 +16,7 @@ import io.isoproof.run.schedule.TargetRole;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -27,17 +28,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The files of a bug report, in memory. Owned by one thread. */
 public final class BugBundle {
   public static final String SUMMARY_FILE = "README.md";
 
-  /** The logs get what the other files leave of this. Only a larger proof exceeds it. */
+  /** The logs get what the other files leave of this. Only a proof of megabytes exceeds it. */
   private static final long MAX_BYTE_COUNT = 4_500_000;
 
   private static final long MAX_LOG_BYTE_COUNT = 3_000_000;
   private static final long MIN_LOG_BYTE_COUNT = 400_000;
+  private static final long MAX_PLAIN_PROOF_BYTE_COUNT = 1_000_000;
   private static final int MAX_SCHEDULED_FAULT_COUNT = 3_000;
 
   private final BugSubject subject;
@@ -61,18 +64,22 @@ public final class BugBundle {
    * @param omissions a sentence for each part that the caller could not supply
    */
   public static BugBundle assembleBundle(
-      BugSubject subject,
+      BugSubject storedSubject,
       @Nullable TestedCluster cluster,
       @Nullable KeyTimelines timelines,
       UnaryOperator<String> redactor,
       List<String> omissions)
       throws IOException {
+    ErrorRedactor errorRedactor = new ErrorRedactor(redactor);
+    BugSubject subject = errorRedactor.redactSubject(storedSubject);
     BugBundle bundle = new BugBundle(subject, redactor, omissions);
     Proof proof = subject.proof();
     List<KeyTimeline> proofTimelines =
         proof == null || timelines == null
             ? List.of()
-            : timelines.selectTimelines(CitedAppends.collectCitations(proof));
+            : timelines.selectTimelines(CitedAppends.collectCitations(proof)).stream()
+                .map(errorRedactor::redactTimeline)
+                .toList();
     BugMoments moments = BugMoments.locateSubject(subject, cluster, proofTimelines);
     if (proof != null) {
       Explanation explanation = ProofExplainer.explainProof(proof);
@@ -100,13 +107,24 @@ public final class BugBundle {
   private void addProof(Proof proof) throws IOException {
     ByteArrayOutputStream json = new ByteArrayOutputStream();
     JsonDocuments.writeContent(JsonDocuments.indentDocument(ProofJson.toJsonTree(proof)), json);
-    contentsByPath.put("proof.json", json.toByteArray());
+    boolean isCompressed = json.size() > MAX_PLAIN_PROOF_BYTE_COUNT;
+    String path = isCompressed ? "proof.json.gz" : "proof.json";
+    contentsByPath.put(path, isCompressed ? compressBytes(json.toByteArray()) : json.toByteArray());
     try (InputStream script = BugBundle.class.getResourceAsStream("verify_proof.py")) {
       contentsByPath.put("verify_proof.py", requireNonNull(script).readAllBytes());
     }
     descriptionsByPath.put(
-        "proof.json",
-        "The proof. `python3 verify_proof.py proof.json` checks it, with Python 3.10 alone.");
+        path,
+        "The proof. `%spython3 verify_proof.py proof.json` checks it, with Python 3.10 alone."
+            .formatted(isCompressed ? "gunzip proof.json.gz && " : ""));
+  }
+
+  private static byte[] compressBytes(byte[] bytes) throws IOException {
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(compressed)) {
+      output.write(bytes);
+    }
+    return compressed.toByteArray();
   }
 
   private void addTimelines(

@@ -35,8 +35,7 @@ record LogZone(ZoneOffset offset, boolean isCertain) {
     var times = timesMillis.stream().mapToLong(Long::longValue).summaryStatistics();
     long startOffsetMillis = times.getMin() - run.startMillis();
     long endOffsetMillis = times.getMax() - run.endMillis();
-    long maxMillis =
-        Math.floorDiv(startOffsetMillis + MAX_SKEW_MILLIS, STEP_MILLIS) * STEP_MILLIS;
+    long maxMillis = Math.floorDiv(startOffsetMillis + MAX_SKEW_MILLIS, STEP_MILLIS) * STEP_MILLIS;
     long minMillis = Math.ceilDiv(endOffsetMillis - MAX_SKEW_MILLIS, STEP_MILLIS) * STEP_MILLIS;
     ZoneOffset defaultOffset =
         defaultZone.getRules().getOffset(Instant.ofEpochMilli(run.startMillis()));

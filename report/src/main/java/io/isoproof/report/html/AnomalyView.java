@@ -90,7 +90,8 @@ public record AnomalyView(
                             timing ->
                                 fault.overlapsInterval(
                                     timing.wallStartMicros(),
-                                    timing.wallStartMicros() + Math.max(0, timing.latencyMicros()))))
+                                    timing.wallStartMicros()
+                                        + Math.max(0, timing.latencyMicros()))))
             .map(FaultView::formatLabel)
             .toList();
     if (labels.size() > MAX_LISTED_FAULTS) {
