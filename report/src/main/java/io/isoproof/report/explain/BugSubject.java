@@ -13,6 +13,7 @@ import io.isoproof.run.schedule.Keywords;
 import io.isoproof.run.schedule.TargetRole;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,7 @@ public record BugSubject(
     if (details == null) {
       return new TimeWindow(0, 0);
     }
-    long startMillis = details.run().startTimeMillis();
+    long startMillis = Objects.requireNonNullElse(details.run().startTimeMillis(), 0L);
     return new TimeWindow(
         startMillis,
         details.phases().stream()
