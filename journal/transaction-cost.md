@@ -15,6 +15,20 @@ On 32 cores, 1,600 workers ran 135,000 transactions a second, and the harness sp
 
 Generating a transaction, encoding it for the store and twice for the recorders, and one switch of a virtual thread are about 3 µs of instructions. The leader executes under one lock: at 2.5 µs for executing and applying, that allows 400,000 a second. Everything above those figures was wake-ups and cache misses.
 
+## Result
+
+Alternating runs on the EPYC, with the file's faults, from 15 s to 45 s of the workload. The last column shows that the host was busier during the old commit's runs, so the true ratios are probably lower than the measured 2.5 and 0.24.
+
+| Commit; workers; processes | Thousand a second | Workers, µs | Recorders | Checker | Nodes | Median skew bound, ms | Wait for the host, s |
+|---|---|---|---|---|---|---|---|
+| 0c36e30; 1,600; 16 | 83, 95, 121 | 87, 80, 65 | 12, 11, 8.3 | 8.2, 7.9, 7.4 | 63, 60, 48 | 3.7, 3.6, 3.1 | 737 with the next row, 166, 96 |
+| 0c36e30; 3,000; 6 | 95 | 44 | 12 | 9.1 | 52 | 5.5 | |
+| 47807a60; 3,000; 6 | 237, 232, 317 | 16, 17, 12 | 6.2, 6.2, 4.7 | 2.0, 1.8, 1.2 | 27, 26, 20 | 3.6, 3.2, 2.4 | 281 with another run, 56, 9 |
+
+No run had an indeterminate transaction, and the checker was 2 to 3 s behind in all. The lookahead and the batch interval are unchanged. A larger process leaves more indeterminate transactions when it crashes, in proportion to its workers. The history took 24 bytes a transaction instead of 20, because of the additional workers' keys.
+
+The file as it is, with the default shapes and a limit of 51,000, averaged 48,300 a second over 75 s on that busy host, which misses 50,000. Its four processes took 48 µs a transaction. One process took 16 and 20 µs in two earlier runs without faults.
+
 ## Workers
 
 | Change | Machine | Workers' µs a transaction | Thread switches of the carriers | Kept |
