@@ -183,3 +183,31 @@ One unattended run on untuned kernels: `examples/fleet.yaml` with `--seed 1 --du
 | Disk traffic of each checker's machine, with `read_ahead_kb` at 8,192, in a night of 404 million on `2bde166` | 1.3 GB read and 24.1 GB written: 3.7 times the history of 6.8 GB | 5 times |
 
 Four stack samples of the final check were in a pass over every key, which orders the committed writers for the models that permit dirty reads.
+
+## Fleets before the key layout
+
+### A night with `sweep-all-nodes: false`
+
+One unattended run of `f7209e1` on untuned kernels: `examples/fleet.yaml` with `--seed 2 --duration 69m --workers 1600 --rate 88000`, and `lost-update` at a probability of 2e-8. Two recorders crashed at minute 20, and a worker process at minute 50.
+
+| Figure | Measured | Target |
+|---|---|---|
+| Workload | 364.3 million transactions, 88,000 a second | 360 million |
+| Outcome | Invalid, with all 139 faults healed. The anomaly was proven live at minute 13 | |
+| Phases before the verdict | Healing and settling 3.3 s, sweep 4.1 s, rereads 1.2 s, shutdown and seal 0.7 s, final check 2.6 s | 15 s in total |
+| Skew bound | Median 6.0 ms, widest 602 ms | |
+| Disk traffic of each checker's machine, with `read_ahead_kb` at 8,192, in a night of 404 million on `2bde166` | 1.3 GB read and 24.1 GB written: 3.7 times the history of 6.8 GB | 5 times |
+
+### Larger fleets
+
+One run each, with one-core machines unless the row says otherwise.
+
+| Run | Transactions a second | To the verdict | Other figures | Commit |
+|---|---|---|---|---|
+| 400 workers on 100 machines, through [relays](../docs/recording.md#relays), and three 8-core nodes, for about a minute, with [digests](../docs/workload.md#digests) | **23,000 to 27,000** of 50,000, limited by the database's latency of 14 to 17 ms | 6.6 s | Acknowledgements have a p50 of 15 to 18 ms and a p99 of **58 to 81 ms** (target 50). Recorder machines are **80 to 86%** busy (target 60) | `c68a9d8` |
+| Two [cells](../docs/clusters.md#cells) on 183 agents: 16 clusters of 9 nodes and 1,600 workers, for 3 minutes with the default faults | **70,700** of 80,000. The busiest node's machine is 95% busy | 17 s, with the root's collection | The workload starts after 57 to **60 s** (target under 60). 351 faults applied, and 118 skipped during a recovery. Median skew bound 9.3 ms | `c8d477a` |
+| The same, and 9 machines are destroyed after about 80 s: the root's, a cell's coordinator's, a checker's, two recorders' and four nodes' | 66,900 | 16 s, with exit code 0 | 318 of 341 planned faults took effect, and 128 more were skipped. None was over 0.7 s late. No independent count | `e3e2ab4` |
+
+Cells have not been run on more machines than that. Packet handling grows with the number of worker processes, not of workers, so prefer few processes with many workers each.
+
+On this network, 400 workers are near their limit at 50,000 transactions a second. On KVM guests, CUBIC instead of BBR shortens the latency, and so does `haltpoll.guest_halt_poll_ns` at 0.5 ms on database machines and 4 ms on worker machines.

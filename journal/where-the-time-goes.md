@@ -96,6 +96,26 @@ One run each. The cell has 100 one-core machines: a coordinator, five recorders,
 
 The target of 15 s is stated for a night on one machine, where nine nodes, their readers and the checker share 32 cores. No such night has run since the rotation and the readers. Which role's CPU time limits its sweep? And does the checker count a cycle for each logged firing of a rare bug, which the last night left in doubt? The night needs an otherwise idle machine for an hour.
 
+Each row is one run of `examples/nightly.yaml --rate 0 --workers 1600` on a 32-core EPYC VM, whose disk was too small for the history, so that was on tmpfs.
+
+| Run | Rate | Verdict, s | Heal and settle | Sweep | Rereads, stop and seal | Final check | Firings that did not abort; cycles |
+|---|---|---|---|---|---|---|---|
+| c4c2451a, stopped at 140 million, with 8.0 million keys | 115,000 | 8.3 | 2.6 | 4.3 | 0.9 | 0.5 | 12; 11 |
+| 3eff4032, 361 million, with 20.9 million keys | 263,000 | **9.3** | 2.7 | 5.4 | 0.6 | 0.6 | 16; 14 |
+
+| Phase of the whole night | Took, s | Limit, s, and how it is counted | Computing | Kernel | Disk | Stolen | Idle | Waiting for |
+|---|---|---|---|---|---|---|---|---|
+| Heal and settle | 2.7 | 2.4: `timeouts.settle` and the probe | 7% | 1% | 1% | 2% | 89% | The timer |
+| Sweep | 5.4 | 1.7: the nodes' own 54 CPU s on 32 cores | 56% | 13% | 0% | 10% | 21% | CPU: 55 s in the workers and 54 s in the nodes |
+| The rest | 1.2 | 0.5 | 10% | 5% | 0% | 1% | 84% | One thread of the checker, and the nodes' exits |
+| **Total** | **9.3** | **4.6** | | | | | | |
+
+All nodes share the machine, so there is no tail of machines: 85% of the reads were done after about 4.6 s. The workers' processes used 13 cores in the first 3 s and 6 afterwards, which suggests compilation. During the workload, a transaction took 5.3 ms at the median and 21 ms at the 99th percentile, and 11.8 µs of CPU time in the workers, 4.3 in the recorders, 1.6 in the checker and 21.8 in the nodes. The machine was 60% idle.
+
+A firing yields no cycle if either transaction fails afterwards; the three without one were not traced. The cold check counted the same 14, and [100 of 100 planted ones](anomaly-counts.md) in a generated night, so the earlier night with one cycle showed no regression.
+
+**What stands in the way of the limit:** the settle time is a quarter of the total, and the workers' half of the sweep's CPU time is hashing and compilation.
+
 ## Packed cells
 
 The question: after the changes to the workers and to [placement](placement.md), does a packed cell hold 204,000 a second, and which role sets its verdict time?
