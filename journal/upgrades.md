@@ -12,6 +12,8 @@
 
 **Mistake.** The steps after a stuck one first waited forever. The simulator then gave `unknown`, because only 1 of 3 faults took effect, which hid the finding that the new version never became ready. They are now logged as skipped, and the outcome is `stuck-fault`.
 
+**Mistake.** A step on a node that a `crash` kept down only changed its version, so the new version started on the files of a crash. MongoDB 7.0 and 8.0 accept that in both directions, but a database that requires a clean stop before an upgrade failed `node-exits`. A step now waits until such a fault is healed.
+
 ## Runs
 
 On 17 cores of a shared machine at a load near 100, one seed each, from MongoDB 7.0 to 8.0:

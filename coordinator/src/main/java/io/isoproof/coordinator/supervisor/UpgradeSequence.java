@@ -6,6 +6,7 @@ import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduledFault;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Keeps a rolling upgrade to one node at a time. A step waits until its cluster's previous one is
- * healed, and a late step keeps its duration. A stuck step ends the upgrade. Owned by the event
+ * healed and its node can stop cleanly, and a late step keeps its duration. A stuck step ends the upgrade. Owned by the event
  * loop.
  */
 final class UpgradeSequence {
@@ -45,14 +46,31 @@ final class UpgradeSequence {
     }
   }
 
-  /** Returns whether the fault at {@code index} is a step that must wait for the previous one. */
+  /** Returns whether the fault at {@code index} is a step that must wait for another fault. */
   boolean isWaiting(int index) {
+    return previousIndexByIndex.containsKey(index)
+        && (awaitsPreviousStep(index) || awaitsTarget(schedule.get(index).specification()));
+  }
+
+  private boolean awaitsPreviousStep(int index) {
     int previousIndex = previousIndexByIndex.getOrDefault(index, -1);
     return previousIndex >= 0
         && (!isHandled.test(previousIndex)
             || findOpenFault(previousIndex)
                 .filter(fault -> !fault.isStuckOnlyOnLostMachines())
                 .isPresent());
+  }
+
+  /**
+   * Returns whether another fault may prevent a clean stop of the step's node. A correct database
+   * may refuse to open the files that a crash of its earlier version has left.
+   */
+  private boolean awaitsTarget(FaultSpecification step) {
+    return faultLog.listOpenFaults().stream()
+        .filter(fault -> fault.state() != FaultState.STUCK)
+        .map(FaultRecord::specification)
+        .filter(fault -> fault.effect().mayStopTargets() || FaultTypes.requiresVolume(fault.kind()))
+        .anyMatch(fault -> !Collections.disjoint(fault.targets(), step.targets()));
   }
 
   /** Returns whether the fault at {@code index} is a step after one that is or was stuck. */

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An upgrade from version 1 to 2, whose steps of 2 s are planned at 5 s, 8 s and 11 s. */
 class UpgradeScenarioTest {
@@ -32,24 +33,27 @@ class UpgradeScenarioTest {
   private final Simulator simulator = new Simulator(1);
   private final SimulatedFleet fleet =
       new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
-  private final SimulatedRun run =
-      new SimulatedRun(
-          fleet, SimulatedRun.createConfiguration(1, 90, 2, planSteps(), 1), DatabaseDefect.NONE);
+  private SimulatedRun run;
 
-  private static ScheduleOptions planSteps() {
+  private void startRun(ScheduledFault... otherFaults) {
+    List<ScheduledFault> faults = Stream.concat(planSteps(), Stream.of(otherFaults)).toList();
+    ScheduleOptions options = new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, faults);
+    run =
+        new SimulatedRun(
+            fleet, SimulatedRun.createConfiguration(1, 90, 2, options, 1), DatabaseDefect.NONE);
+  }
+
+  private static Stream<ScheduledFault> planSteps() {
     FaultSpecification upgrade =
         new FaultSpecification(FaultTypes.UPGRADE, TargetRole.DATABASE, TargetSelector.NAMED)
             .withParameters(Map.of("version", "2"));
-    List<ScheduledFault> steps =
-        NODES.stream()
+    return NODES.stream()
             .map(
                 node ->
                     new ScheduledFault(
                         5_000 + 3_000L * NODES.indexOf(node),
                         2_000,
-                        upgrade.withTargets(TargetSelector.NAMED, List.of(node))))
-            .toList();
-    return new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, steps);
+                        upgrade.withTargets(TargetSelector.NAMED, List.of(node))));
   }
 
   @AfterEach
@@ -63,7 +67,10 @@ class UpgradeScenarioTest {
     assertThat(run.findOutcome().orElseThrow().kind())
         .as(simulator::formatTrace)
         .isEqualTo(expectedKind);
-    List<FaultRecord> steps = run.readLog().getFaults();
+    List<FaultRecord> steps =
+        run.readLog().getFaults().stream()
+            .filter(fault -> fault.specification().hasType(FaultTypes.UPGRADE))
+            .toList();
     for (int index = 1; index < steps.size(); index++) {
       assertThat(steps.get(index).intendedAtMillis())
           .isGreaterThanOrEqualTo(steps.get(index - 1).healedAtMillis());
@@ -77,6 +84,7 @@ class UpgradeScenarioTest {
 
   @Test
   void stepWaitsForTheRecoveryOfThePreviousNodeAndKeepsItsDuration() {
+    startRun();
     run.scheduleInPhase(RunPhase.RUNNING, 1_000, () -> run.database.recoveryMillis = 10_000);
 
     RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
@@ -90,6 +98,7 @@ class UpgradeScenarioTest {
 
   @Test
   void upgradeEndsAtANodeThatIsNotReadyAgain() {
+    startRun();
     run.scheduleInPhase(
         RunPhase.RUNNING, 6_000, () -> run.database.recoveryMillis = Integer.MAX_VALUE);
 
@@ -100,6 +109,26 @@ class UpgradeScenarioTest {
     assertThat(streamVersions(log)).containsOnly(List.of("1"));
   }
 
+  /** The first crash precedes the step's intent, and the second follows it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 4_500})
+  void stepWaitsUntilItsCrashedNodeIsReadyAgain(int crashMillis) {
+    startRun(
+        new ScheduledFault(
+            crashMillis,
+            8_000,
+            new FaultSpecification(FaultTypes.CRASH, TargetRole.DATABASE, TargetSelector.NAMED)
+                .withTargets(TargetSelector.NAMED, List.of("n1"))));
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
+
+    FaultRecord crash = log.getFaults().getFirst();
+    assertThat(log.getFaults()).hasSize(4).allMatch(FaultRecord::effective);
+    assertThat(log.getFaults().get(1).computeStartMillis())
+        .isGreaterThanOrEqualTo(crash.healedAtMillis());
+    assertThat(streamVersions(log)).containsOnly(List.of("1", "2"));
+  }
+
   static IntStream streamFailureMillis() {
     return IntStream.iterate(2_500, millis -> millis <= 15_000, millis -> millis + 1_125);
   }
@@ -107,6 +136,7 @@ class UpgradeScenarioTest {
   @ParameterizedTest
   @MethodSource("streamFailureMillis")
   void successorFinishesTheUpgrade(int failureMillis) {
+    startRun();
     run.scheduleInPhase(
         RunPhase.RUNNING,
         failureMillis,
@@ -121,6 +151,7 @@ class UpgradeScenarioTest {
   @ParameterizedTest
   @MethodSource("streamFailureMillis")
   void upgradeSurvivesTheRestartOfAnAgent(int failureMillis) {
+    startRun();
     run.scheduleInPhase(
         RunPhase.RUNNING, failureMillis, () -> fleet.getMachine("node-2").getAgent().killProcess());
 
