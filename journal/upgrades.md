@@ -12,7 +12,7 @@
 
 **Mistake.** The steps after a stuck one first waited forever. The simulator then gave `unknown`, because only 1 of 3 faults took effect, which hid the finding that the new version never became ready. They are now logged as skipped, and the outcome is `stuck-fault`.
 
-**Mistake.** A step on a node that a `crash` kept down only changed its version, so the new version started on the files of a crash. MongoDB 7.0 and 8.0 accept that in both directions, but a database that requires a clean stop before an upgrade failed `node-exits`. A step now waits until such a fault is healed.
+**Mistake.** A step on a node that a `crash` kept down only changed its version, so the new version started on the files of a crash. MongoDB 7.0 and 8.0 accept that in both directions, but a database that requires a clean stop before an upgrade failed `node-exits`. And a step is healed early if another fault keeps its node down, so the next step stopped a second node: in Galera, the donor of a wiped node, which then did not stop within 60 s. A step now waits for such faults on its node and on the previous one.
 
 ## Runs
 
@@ -23,4 +23,4 @@ On 17 cores of a shared machine at a load near 100, one seed each, from MongoDB 
 | 3 nodes for ten minutes, 100 transactions a second, and 13 other kinds with `concurrency: 2` | Exit 0. 87 faults took effect, and 4 were skipped |
 | One shard of 3, a config server and 2 routers, 75 s | Exit 0 |
 
-PostgreSQL, MariaDB and `external` have not been run with two versions.
+PostgreSQL and MariaDB have been run only with two names for one installation.

@@ -17,8 +17,8 @@ import java.util.function.IntPredicate;
 
 /**
  * Keeps a rolling upgrade to one node at a time. A step waits until its cluster's previous one is
- * healed and its node can stop cleanly, and a late step keeps its duration. A stuck step ends the upgrade. Owned by the event
- * loop.
+ * healed, and no other fault stops the node of either. A late step keeps its duration. A stuck step
+ * ends the upgrade. Owned by the event loop.
  */
 final class UpgradeSequence {
   private final List<ScheduledFault> schedule;
@@ -48,29 +48,31 @@ final class UpgradeSequence {
 
   /** Returns whether the fault at {@code index} is a step that must wait for another fault. */
   boolean isWaiting(int index) {
-    return previousIndexByIndex.containsKey(index)
-        && (awaitsPreviousStep(index) || awaitsTarget(schedule.get(index).specification()));
-  }
-
-  private boolean awaitsPreviousStep(int index) {
-    int previousIndex = previousIndexByIndex.getOrDefault(index, -1);
+    Integer previousIndex = previousIndexByIndex.get(index);
+    if (previousIndex == null) {
+      return false;
+    }
+    // A correct database may refuse to open the files that a crash of its earlier version has left.
+    if (isTargetDisrupted(index)) {
+      return true;
+    }
+    // A step is healed before its node is ready if another fault keeps that node down.
     return previousIndex >= 0
         && (!isHandled.test(previousIndex)
+            || isTargetDisrupted(previousIndex)
             || findOpenFault(previousIndex)
                 .filter(fault -> !fault.isStuckOnlyOnLostMachines())
                 .isPresent());
   }
 
-  /**
-   * Returns whether another fault may prevent a clean stop of the step's node. A correct database
-   * may refuse to open the files that a crash of its earlier version has left.
-   */
-  private boolean awaitsTarget(FaultSpecification step) {
+  /** Returns whether a fault that is not stuck may stop the node of the step at {@code index}. */
+  private boolean isTargetDisrupted(int index) {
+    List<String> targets = schedule.get(index).specification().targets();
     return faultLog.listOpenFaults().stream()
         .filter(fault -> fault.state() != FaultState.STUCK)
         .map(FaultRecord::specification)
         .filter(fault -> fault.effect().mayStopTargets() || FaultTypes.requiresVolume(fault.kind()))
-        .anyMatch(fault -> !Collections.disjoint(fault.targets(), step.targets()));
+        .anyMatch(fault -> !Collections.disjoint(fault.targets(), targets));
   }
 
   /** Returns whether the fault at {@code index} is a step after one that is or was stuck. */

@@ -48,12 +48,12 @@ class UpgradeScenarioTest {
         new FaultSpecification(FaultTypes.UPGRADE, TargetRole.DATABASE, TargetSelector.NAMED)
             .withParameters(Map.of("version", "2"));
     return NODES.stream()
-            .map(
-                node ->
-                    new ScheduledFault(
-                        5_000 + 3_000L * NODES.indexOf(node),
-                        2_000,
-                        upgrade.withTargets(TargetSelector.NAMED, List.of(node))));
+        .map(
+            node ->
+                new ScheduledFault(
+                    5_000 + 3_000L * NODES.indexOf(node),
+                    2_000,
+                    upgrade.withTargets(TargetSelector.NAMED, List.of(node))));
   }
 
   @AfterEach
@@ -109,16 +109,33 @@ class UpgradeScenarioTest {
     assertThat(streamVersions(log)).containsOnly(List.of("1"));
   }
 
+  private static ScheduledFault planCrashOfFirstNode(int startMillis) {
+    return new ScheduledFault(
+        startMillis,
+        8_000,
+        new FaultSpecification(FaultTypes.CRASH, TargetRole.DATABASE, TargetSelector.NAMED)
+            .withTargets(TargetSelector.NAMED, List.of("n1")));
+  }
+
+  /** The first step is healed while the crash keeps its node down. */
+  @Test
+  void stepWaitsForAPreviousNodeThatAnotherFaultKeepsDown() {
+    startRun(planCrashOfFirstNode(6_000));
+
+    RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
+
+    FaultRecord crash = log.getFaults().get(1);
+    assertThat(log.getFaults()).hasSize(4).allMatch(FaultRecord::effective);
+    assertThat(log.getFaults().get(2).computeStartMillis())
+        .isGreaterThanOrEqualTo(crash.healedAtMillis());
+    assertThat(streamVersions(log)).containsOnly(List.of("1", "2"));
+  }
+
   /** The first crash precedes the step's intent, and the second follows it. */
   @ParameterizedTest
   @ValueSource(ints = {1_000, 4_500})
   void stepWaitsUntilItsCrashedNodeIsReadyAgain(int crashMillis) {
-    startRun(
-        new ScheduledFault(
-            crashMillis,
-            8_000,
-            new FaultSpecification(FaultTypes.CRASH, TargetRole.DATABASE, TargetSelector.NAMED)
-                .withTargets(TargetSelector.NAMED, List.of("n1"))));
+    startRun(planCrashOfFirstNode(crashMillis));
 
     RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
 
