@@ -23,6 +23,7 @@
     <module>recorder</module>
     <module>api</module>
     <module>workload</module>
+    <module>core</module>
     <module>agent</module>
     <module>run-model</module>
     <module>report</module>
@@ -148,6 +149,11 @@
       <dependency>
         <groupId>io.isoproof</groupId>
         <artifactId>isoproof-workload</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.isoproof</groupId>
+        <artifactId>isoproof-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -27,6 +27,10 @@
       <artifactId>isoproof-workload</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-yaml</artifactId>
     </dependency>

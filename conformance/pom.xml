@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.isoproof</groupId>
+      <artifactId>isoproof-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.isoproof</groupId>
       <artifactId>isoproof-run-model</artifactId>
     </dependency>
   </dependencies>

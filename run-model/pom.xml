@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>io.isoproof</groupId>
-      <artifactId>isoproof-agent</artifactId>
+      <artifactId>isoproof-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.isoproof</groupId>
@@ -39,6 +39,11 @@
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-text</artifactId>
       <version>1.15.0</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

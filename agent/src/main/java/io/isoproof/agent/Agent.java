@@ -1,7 +1,6 @@
 package io.isoproof.agent;
 
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Heartbeat;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.process.PluginSettings;
@@ -11,6 +10,7 @@ import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CellAssignment;
 import io.isoproof.agent.protocol.CoordinatorRequest.Register;
 import io.isoproof.agent.service.AgentService;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.transport.Addresses;
 import io.isoproof.transport.Connection;
 import io.isoproof.transport.ConnectionHandler;

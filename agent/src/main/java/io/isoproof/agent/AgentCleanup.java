@@ -93,11 +93,6 @@ public final class AgentCleanup {
     }
   }
 
-  /** Returns whether the local run in {@code runDirectory} may still have processes or faults. */
-  public static boolean hasLeftovers(Path runDirectory) {
-    return SavedRun.existsIn(LocalAgent.resolveStateDirectory(runDirectory));
-  }
-
   /** Describes, with the remedy, each run and nftables table that has no running agent. */
   public static List<String> describeLeftovers(Path directory) throws IOException {
     List<String> descriptions = new ArrayList<>();

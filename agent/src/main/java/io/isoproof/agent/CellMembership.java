@@ -3,11 +3,11 @@ package io.isoproof.agent;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.config.RunDirectory;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CellAssignment;
 import io.isoproof.agent.service.AgentService;
+import io.isoproof.core.storage.DurableFiles;
+import io.isoproof.core.storage.RunDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.DSYNC;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.isoproof.agent.fault.UndoLog;
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.transport.Json;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,17 +1,17 @@
 package io.isoproof.agent;
 
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.config.RunDirectory;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.process.PluginSettings;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.agent.protocol.RunFile;
 import io.isoproof.agent.service.AgentHost;
 import io.isoproof.agent.service.RunHost;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.storage.DurableFiles;
+import io.isoproof.core.storage.RunDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

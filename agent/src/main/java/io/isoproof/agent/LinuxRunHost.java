@@ -6,7 +6,7 @@ import io.isoproof.agent.custom.CustomFaultHost;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.agent.kind.FaultImplementations;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.network.TcpProbe;
 import io.isoproof.agent.os.CpuTimes;
@@ -19,13 +19,13 @@ import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.service.FaultTargets;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.agent.service.RunHost;
 import io.isoproof.api.FaultType;
 import io.isoproof.api.Node;
+import io.isoproof.core.config.RunAssignment;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -103,7 +103,7 @@ final class LinuxRunHost implements RunHost {
 
   @Override
   public Optional<FaultType> findFaultType(String kind) {
-    return FaultTypes.findBuiltInType(kind).or(() -> customFaults.findType(kind));
+    return FaultImplementations.findBuiltInType(kind).or(() -> customFaults.findType(kind));
   }
 
   @Override

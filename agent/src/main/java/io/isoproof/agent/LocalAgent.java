@@ -1,7 +1,5 @@
 package io.isoproof.agent;
 
-import io.isoproof.agent.config.LocalCredentials;
-import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.Heartbeat;
@@ -13,6 +11,8 @@ import io.isoproof.agent.process.LinuxProcesses;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.Plugins;
+import io.isoproof.core.config.LocalCredentials;
+import io.isoproof.core.storage.RunDirectory;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * keep running for the next incarnation. Owned by one thread.
  */
 public final class LocalAgent {
-  public static final String NAME = "agent";
+  public static final String NAME = RunDirectory.LOCAL_AGENT_NAME;
 
   static final String HEARTBEAT_FILE = "agent.heartbeat";
   static final String STOP_FILE = "stop-requested";

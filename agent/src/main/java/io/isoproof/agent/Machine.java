@@ -2,14 +2,15 @@ package io.isoproof.agent;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.config.OptionDigests;
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.agent.kind.FaultImplementations;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.DiskSpace;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.FaultType;
 import io.isoproof.api.LinkFaultType;
+import io.isoproof.core.config.OptionDigests;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -43,7 +44,7 @@ public record Machine(
                   // Asking the kernel for queues is slow, so only a run that needs them does it.
                   FaultTypes.requiresQueue(type.getName())
                       ? Optional.ofNullable(missing.get(FaultTypes.PACKET_LOSS.getName()))
-                      : type.findMissingRequirement())
+                      : FaultImplementations.findMissingRequirement(type))
           .ifPresent(reason -> missing.put(type.getName(), reason));
     }
 

@@ -1,8 +1,8 @@
 package io.isoproof.agent;
 
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.config.RunDirectory;
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
+import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.recorder.storage.SharedMemoryWatermark;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.isoproof.agent;
 
-import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.process.RedactedOutputs;
 import io.isoproof.agent.protocol.AgentRequest.ReadFile;
 import io.isoproof.agent.protocol.RunFile;
+import io.isoproof.core.storage.RunDirectory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;

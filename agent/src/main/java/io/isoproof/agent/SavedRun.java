@@ -1,9 +1,9 @@
 package io.isoproof.agent;
 
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.config.RunDirectory;
-import io.isoproof.agent.os.DurableFiles;
-import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.storage.DurableFiles;
+import io.isoproof.core.storage.RunDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +19,6 @@ import java.util.Map;
  */
 record SavedRun(
     AgentConfiguration configuration, RunAssignment run, boolean usesSecrets, boolean ended) {
-  private static final String FILE_NAME = "run.json";
-
   /** Returns the saved runs of all agents in a run directory or an agent's directory. */
   static List<SavedRun> findAll(Path directory) throws IOException {
     List<Path> runDirectories = new ArrayList<>(DurableFiles.listDirectory(directory));
@@ -38,7 +36,8 @@ record SavedRun(
   }
 
   private static SavedRun readFile(Path stateDirectory) throws IOException {
-    return DurableFiles.readJson(stateDirectory.resolve(FILE_NAME), SavedRun.class);
+    return DurableFiles.readJson(
+        stateDirectory.resolve(RunDirectory.SAVED_RUN_FILE), SavedRun.class);
   }
 
   /**
@@ -55,7 +54,7 @@ record SavedRun(
   }
 
   static boolean existsIn(Path stateDirectory) {
-    return Files.exists(stateDirectory.resolve(FILE_NAME));
+    return Files.exists(stateDirectory.resolve(RunDirectory.SAVED_RUN_FILE));
   }
 
   Path resolveStateDirectory() {
@@ -72,11 +71,11 @@ record SavedRun(
   }
 
   void writeFile() throws IOException {
-    DurableFiles.writeJson(resolveStateDirectory().resolve(FILE_NAME), this);
+    DurableFiles.writeJson(resolveStateDirectory().resolve(RunDirectory.SAVED_RUN_FILE), this);
   }
 
   void deleteFile() throws IOException {
-    Files.deleteIfExists(resolveStateDirectory().resolve(FILE_NAME));
+    Files.deleteIfExists(resolveStateDirectory().resolve(RunDirectory.SAVED_RUN_FILE));
     DurableFiles.syncPath(resolveStateDirectory());
   }
 }

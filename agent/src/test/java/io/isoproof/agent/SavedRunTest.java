@@ -3,8 +3,8 @@ package io.isoproof.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
+import io.isoproof.core.config.RunAssignment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

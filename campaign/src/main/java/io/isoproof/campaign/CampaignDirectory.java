@@ -1,6 +1,6 @@
 package io.isoproof.campaign;
 
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.run.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,6 +1,6 @@
 package io.isoproof.campaign;
 
-import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.core.config.OptionDigests;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;

@@ -1,12 +1,12 @@
 package io.isoproof.cli;
 
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessSet;
 import io.isoproof.agent.os.ProcessTree;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.run.state.RunFiles;
 import java.io.IOException;
 import java.nio.file.Files;

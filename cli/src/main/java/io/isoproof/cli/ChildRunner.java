@@ -1,11 +1,11 @@
 package io.isoproof.cli;
 
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.campaign.run.RunRequest;
 import io.isoproof.campaign.run.RunResult;
 import io.isoproof.campaign.run.Runner;
 import io.isoproof.coordinator.launch.RunRetention;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.run.config.TestFile;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.state.RunFiles;

@@ -1,9 +1,7 @@
 package io.isoproof.cli;
 
-import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.log.LogPaths;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.process.RedactedOutputs;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.DatabasePlugin;
@@ -12,6 +10,8 @@ import io.isoproof.api.Plugins;
 import io.isoproof.api.StatementFormatter;
 import io.isoproof.api.support.EmbeddedSecret;
 import io.isoproof.api.support.ErrorMessages;
+import io.isoproof.core.storage.DurableFiles;
+import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.report.explain.BugSubject;
 import io.isoproof.report.explain.NodeLog;
 import io.isoproof.report.explain.TestedCluster;

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.conformance.ConformanceRun;
 import io.isoproof.conformance.checks.ConformanceResult.Status;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.run.config.TestFile;
 import io.isoproof.run.config.TestFileParser;
 import java.io.IOException;

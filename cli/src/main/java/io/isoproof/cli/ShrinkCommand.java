@@ -1,11 +1,11 @@
 package io.isoproof.cli;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.campaign.shrink.FailedRun;
 import io.isoproof.campaign.shrink.ShrinkTarget;
 import io.isoproof.campaign.shrink.Shrinker;
 import io.isoproof.campaign.shrink.Trial;
 import io.isoproof.coordinator.host.PluginOptionValidator;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.run.config.TestFileParser;
 import io.isoproof.run.state.RunFiles;

@@ -1,8 +1,8 @@
 package io.isoproof.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.PluginOption;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.ClusterOutcome;

@@ -5,7 +5,7 @@ import static io.isoproof.report.RunFixture.SERIAL;
 import static io.isoproof.report.RunFixture.WRITE_SKEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.testsupport.Prerequisite;
 import io.isoproof.testsupport.Requires;
 import java.io.File;

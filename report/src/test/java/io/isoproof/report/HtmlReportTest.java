@@ -6,7 +6,7 @@ import static io.isoproof.report.RunFixture.SERIAL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.report.html.RunIndex;
 import java.io.IOException;
 import java.nio.file.Files;

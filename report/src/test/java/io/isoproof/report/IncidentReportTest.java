@@ -5,7 +5,7 @@ import static io.isoproof.report.RunFixture.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeState;
 import java.io.IOException;

@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.checker.Verdict;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.history.HistorySource;
 import io.isoproof.proof.json.ProofJson;
 import io.isoproof.proof.verify.ProofVerifier;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.checker.Verdict;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;
 import java.io.IOException;

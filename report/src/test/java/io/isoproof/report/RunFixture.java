@@ -2,11 +2,11 @@ package io.isoproof.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultType;
 import io.isoproof.checker.CheckOptions;
 import io.isoproof.checker.Checker;
 import io.isoproof.checker.count.AnomalyPattern;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.history.jepsen.JepsenHistory;
 import io.isoproof.history.jepsen.JepsenOptions;
 import io.isoproof.proof.ConsistencyModel;

@@ -31,6 +31,18 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"core", "run", "report", "campaign"})
+  void moduleDoesNotUseTheAgent(String module) {
+    noClasses()
+        .that()
+        .resideInAPackage("io.isoproof." + module + "..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.isoproof.agent..")
+        .check(CLASSES);
+  }
+
   /** The whole-run simulator runs these packages in virtual time, and must see all their I/O. */
   @ParameterizedTest
   @ValueSource(strings = {"run", "phase", "supervisor", "sweep", "fleet", "fault", "placement"})
@@ -67,15 +79,9 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"agent", "campaign", "checker", "coordinator", "recorder", "report", "run"})
-  void moduleHasNoPackageCycle(String module) {
-    slices()
-        .matching("io.isoproof.(**)")
-        .should()
-        .beFreeOfCycles()
-        .check(CLASSES.that(resideInAPackage("io.isoproof." + module + "..")));
+  @Test
+  void noModuleHasAPackageCycle() {
+    slices().matching("io.isoproof.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -2,9 +2,9 @@ package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.campaign.CampaignDirectory;
 import io.isoproof.campaign.CampaignRun;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.report.JunitXml;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.systemtests.IsoproofProcess.Result;

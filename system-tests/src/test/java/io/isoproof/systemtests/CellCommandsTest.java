@@ -3,7 +3,7 @@ package io.isoproof.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.config.TestConfiguration;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.PortReservation;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Cell;
 import io.isoproof.run.state.RunFiles;

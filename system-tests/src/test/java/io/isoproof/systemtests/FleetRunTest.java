@@ -3,9 +3,9 @@ package io.isoproof.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.PortReservation;
 import io.isoproof.agent.protocol.AgentProtocols;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.history.digest.DigestRecord;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.report.html.RunIndex;

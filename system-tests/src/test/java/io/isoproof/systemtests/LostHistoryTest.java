@@ -2,7 +2,7 @@ package io.isoproof.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.history.run.RunHistory;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -2,12 +2,11 @@ package io.isoproof.agent.custom;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.isoproof.agent.config.FaultCommand;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.api.FaultContext;
 import io.isoproof.api.FaultEffect;
-import io.isoproof.api.FaultParameter;
-import io.isoproof.api.NodeFaultType;
+import io.isoproof.core.fault.CommandFaultDeclaration;
+import io.isoproof.core.fault.FaultCommand;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -19,17 +18,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
-/**
- * A kind of fault that a user defines with shell commands.
- *
- * @param localOptions has the commands, under the names of {@link FaultCommand}
- */
-public record CommandFault(String kind, FaultEffect effect, Map<String, String> localOptions)
-    implements NodeFaultType {
-  private static final FaultParameter STOP =
-      new FaultParameter.Choice("stop", List.of("clean", "kill"));
+/** Runs the shell commands of a kind of fault that a user defines. */
+public final class CommandFault extends CommandFaultDeclaration {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final int QUOTED_LINE_COUNT = 3;
   private static final int MAX_QUOTED_LINE_LENGTH = 500;
@@ -48,45 +39,14 @@ public record CommandFault(String kind, FaultEffect effect, Map<String, String> 
     }
   }
 
-  @Override
-  public String getName() {
-    return kind;
-  }
-
-  @Override
-  public FaultEffect getEffect() {
-    return effect;
-  }
-
-  @Override
-  public List<FaultParameter> getParameters() {
-    return effect == FaultEffect.STOPS_NODE ? List.of(STOP) : List.of();
-  }
-
-  /** The heal command is required, so that a lost option never looks like a successful heal. */
-  @Override
-  public Optional<String> findMissingRequirement() {
-    return Stream.of(FaultCommand.APPLY, FaultCommand.HEAL)
-        .filter(command -> !hasCommand(command))
-        .findFirst()
-        .map(
-            command ->
-                "the local option %s is not set. Set it%s"
-                    .formatted(
-                        command.formatOptionName(kind),
-                        command == FaultCommand.HEAL
-                            ? ", to 'true' if nothing must be undone"
-                            : ", or on a fleet add the kind's jar to the agent's plugin-jars"));
-  }
-
-  private boolean hasCommand(FaultCommand command) {
-    return !localOptions.getOrDefault(command.formatOptionName(kind), "").isBlank();
+  public CommandFault(String kind, FaultEffect effect, Map<String, String> localOptions) {
+    super(kind, effect, localOptions);
   }
 
   @Override
   public String applyFault(FaultContext context) throws IOException, InterruptedException {
     String evidence =
-        switch (effect) {
+        switch (getEffect()) {
           case STOPS_NODE ->
               ("kill".equals(context.getParameters().get(STOP.name()))
                       ? context.killNode()
@@ -121,15 +81,14 @@ public record CommandFault(String kind, FaultEffect effect, Map<String, String> 
 
   private Result runCommand(FaultCommand command, FaultContext context)
       throws IOException, InterruptedException {
-    String optionName = command.formatOptionName(kind);
+    String optionName = command.formatOptionName(getName());
     if (!hasCommand(command)) {
       throw new IOException("the local option " + optionName + " is not set");
     }
     ProcessBuilder builder =
         new ProcessBuilder(
                 Commands.concatenate(
-                    Commands.SUPERVISED_PREFIX,
-                    List.of("sh", "-c", localOptions.getOrDefault(optionName, ""))))
+                    Commands.SUPERVISED_PREFIX, List.of("sh", "-c", getCommand(command))))
             .directory(Files.createDirectories(context.getDirectory()).toFile())
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true);
@@ -178,11 +137,5 @@ public record CommandFault(String kind, FaultEffect effect, Map<String, String> 
     if (lines.size() > QUOTED_LINE_COUNT) {
       lines.removeFirst();
     }
-  }
-
-  /** Omits the commands, which may contain secrets. */
-  @Override
-  public String toString() {
-    return "CommandFault[" + kind + "]";
   }
 }

@@ -1,11 +1,8 @@
 package io.isoproof.agent.custom;
 
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.network.PacketQueue;
 import io.isoproof.agent.process.PluginSettings;
-import io.isoproof.agent.protocol.CustomFaults;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.service.FaultTargets;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.FaultType;
@@ -13,6 +10,9 @@ import io.isoproof.api.Node;
 import io.isoproof.api.NodeFaultType;
 import io.isoproof.api.Plugins;
 import io.isoproof.api.support.NodeVariables;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.fault.CustomFaults;
+import io.isoproof.core.storage.RunDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package io.isoproof.agent.custom;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessSet;
 import io.isoproof.agent.service.ProcessFaultContext;
 import io.isoproof.api.FaultContext;
 import io.isoproof.api.FaultEffect;
 import io.isoproof.api.NodeFaultType;
+import io.isoproof.core.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

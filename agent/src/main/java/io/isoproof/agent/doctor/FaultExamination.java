@@ -3,7 +3,7 @@ package io.isoproof.agent.doctor;
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.custom.CommandFault;
 import io.isoproof.agent.doctor.Finding.Severity;
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.agent.kind.FaultImplementations;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.process.NodeVersions;
 import io.isoproof.agent.process.PluginSettings;
@@ -13,6 +13,7 @@ import io.isoproof.api.FaultType;
 import io.isoproof.api.NodeFaultType;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ record FaultExamination(AgentConfiguration configuration, @Nullable PlannedFault
     findings.addAll(
         examineTypes(
             "node faults",
-            FaultTypes.BUILT_IN.stream().filter(NodeFaultType.class::isInstance).toList(),
+            FaultImplementations.NODE_FAULTS,
             type -> type.findMissingRequirement().or(() -> findUpgradeProblem(type))));
     findings.addAll(examineLinkFaults());
     try {
@@ -48,7 +49,7 @@ record FaultExamination(AgentConfiguration configuration, @Nullable PlannedFault
   }
 
   private Optional<String> findUpgradeProblem(FaultType type) {
-    if (plan == null || !type.equals(FaultTypes.UPGRADE)) {
+    if (plan == null || !type.getName().equals(FaultTypes.UPGRADE.getName())) {
       return Optional.empty();
     }
     try {
@@ -77,7 +78,7 @@ record FaultExamination(AgentConfiguration configuration, @Nullable PlannedFault
         problemFinder = type -> Optional.ofNullable(problemsByKind.get(type.getName()));
       } else {
         Optional<String> problem = Network.findMissingRequirement(configuration);
-        problemFinder = type -> problem.or(type::findMissingRequirement);
+        problemFinder = type -> problem.or(() -> FaultImplementations.findMissingRequirement(type));
       }
     } catch (IOException e) {
       problemFinder = _ -> Optional.of(String.valueOf(e.getMessage()));

@@ -1,12 +1,13 @@
 package io.isoproof.agent.doctor;
 
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.agent.kind.FaultImplementations;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.JavaCommand;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.api.FaultType;
 import io.isoproof.api.LinkFaultType;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.List;
@@ -44,7 +45,8 @@ public final class LinkFaultProbe {
   public static void main(String[] arguments) throws IOException {
     Properties problems = new Properties();
     for (FaultType type : listTypes()) {
-      type.findMissingRequirement().ifPresent(text -> problems.setProperty(type.getName(), text));
+      FaultImplementations.findMissingRequirement(type)
+          .ifPresent(text -> problems.setProperty(type.getName(), text));
     }
     problems.store(System.out, null);
   }

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.isoproof.api.FaultType;
+import io.isoproof.core.fault.Link;
+import io.isoproof.core.fault.LinkGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;

@@ -3,32 +3,15 @@ package io.isoproof.agent.kind;
 import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.service.ProcessFaultContext;
 import io.isoproof.api.FaultContext;
-import io.isoproof.api.FaultEffect;
-import io.isoproof.api.FaultParameter;
-import io.isoproof.api.FaultParameter.SignedDuration;
-import io.isoproof.api.NodeFaultType;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.fault.NodeFaultDeclaration;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 
 /** Shifts the wall clock that a node reads. */
-final class ClockOffsetFault implements NodeFaultType {
-  private static final SignedDuration OFFSET = new SignedDuration("offset", Duration.ofSeconds(10));
-
-  @Override
-  public String getName() {
-    return "clock-offset";
-  }
-
-  @Override
-  public FaultEffect getEffect() {
-    return FaultEffect.IMPAIRS_NODE;
-  }
-
-  @Override
-  public List<FaultParameter> getParameters() {
-    return List.of(OFFSET);
+final class ClockOffsetFault extends NodeFaultDeclaration {
+  ClockOffsetFault() {
+    super(FaultTypes.CLOCK_OFFSET);
   }
 
   @Override
@@ -40,7 +23,8 @@ final class ClockOffsetFault implements NodeFaultType {
   public String applyFault(FaultContext context) throws IOException {
     return ProcessFaultContext.getControl(context)
         .applyClockOffset(
-            context.getFaultId(), OFFSET.getValue(context.getParameters()).toMillis());
+            context.getFaultId(),
+            FaultTypes.CLOCK_OFFSET_PARAMETER.getValue(context.getParameters()).toMillis());
   }
 
   @Override

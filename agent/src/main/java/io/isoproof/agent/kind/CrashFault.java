@@ -1,20 +1,14 @@
 package io.isoproof.agent.kind;
 
 import io.isoproof.api.FaultContext;
-import io.isoproof.api.FaultEffect;
-import io.isoproof.api.NodeFaultType;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.fault.NodeFaultDeclaration;
 import java.io.IOException;
 
 /** Kills all processes of a node with SIGKILL. */
-final class CrashFault implements NodeFaultType {
-  @Override
-  public String getName() {
-    return "crash";
-  }
-
-  @Override
-  public FaultEffect getEffect() {
-    return FaultEffect.STOPS_NODE;
+final class CrashFault extends NodeFaultDeclaration {
+  CrashFault() {
+    super(FaultTypes.CRASH);
   }
 
   @Override

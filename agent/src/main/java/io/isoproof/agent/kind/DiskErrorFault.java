@@ -3,13 +3,13 @@ package io.isoproof.agent.kind;
 import io.isoproof.agent.volume.Impairment;
 import io.isoproof.agent.volume.NodeVolume;
 import io.isoproof.api.FaultContext;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.IOException;
 
 /** Makes every read and write of a node's device fail. The node may exit. */
 final class DiskErrorFault extends ImpairmentFault {
-  @Override
-  public String getName() {
-    return "disk-error";
+  DiskErrorFault() {
+    super(FaultTypes.DISK_ERROR);
   }
 
   @Override

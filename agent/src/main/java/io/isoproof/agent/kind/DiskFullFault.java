@@ -3,6 +3,7 @@ package io.isoproof.agent.kind;
 import io.isoproof.agent.service.ProcessFaultContext;
 import io.isoproof.agent.volume.Impairment;
 import io.isoproof.api.FaultContext;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -11,9 +12,8 @@ final class DiskFullFault extends ImpairmentFault {
   /** How long a node may still exit, because of a write that failed just before the heal. */
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(3);
 
-  @Override
-  public String getName() {
-    return "disk-full";
+  DiskFullFault() {
+    super(FaultTypes.DISK_FULL);
   }
 
   @Override

@@ -2,13 +2,13 @@ package io.isoproof.agent.kind;
 
 import io.isoproof.agent.volume.Impairment;
 import io.isoproof.api.FaultContext;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.IOException;
 
 /** Blocks every write to a node's volume. */
 final class DiskStallFault extends ImpairmentFault {
-  @Override
-  public String getName() {
-    return "disk-stall";
+  DiskStallFault() {
+    super(FaultTypes.DISK_STALL);
   }
 
   @Override

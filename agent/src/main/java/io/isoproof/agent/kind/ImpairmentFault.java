@@ -1,15 +1,14 @@
 package io.isoproof.agent.kind;
 
 import io.isoproof.api.FaultContext;
-import io.isoproof.api.FaultEffect;
+import io.isoproof.api.FaultType;
 import java.io.IOException;
 import java.util.Optional;
 
 /** A fault on the volume of a node that keeps running. */
 abstract class ImpairmentFault extends VolumeFault {
-  @Override
-  public final FaultEffect getEffect() {
-    return FaultEffect.IMPAIRS_NODE;
+  ImpairmentFault(FaultType declaration) {
+    super(declaration);
   }
 
   @Override

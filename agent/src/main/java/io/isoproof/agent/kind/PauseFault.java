@@ -2,21 +2,15 @@ package io.isoproof.agent.kind;
 
 import io.isoproof.agent.service.ProcessFaultContext;
 import io.isoproof.api.FaultContext;
-import io.isoproof.api.FaultEffect;
-import io.isoproof.api.NodeFaultType;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.fault.NodeFaultDeclaration;
 import java.io.IOException;
 import java.util.Optional;
 
 /** Suspends all processes of a node with SIGSTOP. */
-final class PauseFault implements NodeFaultType {
-  @Override
-  public String getName() {
-    return "pause";
-  }
-
-  @Override
-  public FaultEffect getEffect() {
-    return FaultEffect.SUSPENDS_NODE;
+final class PauseFault extends NodeFaultDeclaration {
+  PauseFault() {
+    super(FaultTypes.PAUSE);
   }
 
   @Override

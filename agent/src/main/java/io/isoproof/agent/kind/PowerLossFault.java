@@ -1,19 +1,13 @@
 package io.isoproof.agent.kind;
 
 import io.isoproof.api.FaultContext;
-import io.isoproof.api.FaultEffect;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.IOException;
 
 /** Kills a node, and discards what it has not synced. */
 final class PowerLossFault extends VolumeFault {
-  @Override
-  public String getName() {
-    return "power-loss";
-  }
-
-  @Override
-  public FaultEffect getEffect() {
-    return FaultEffect.STOPS_NODE;
+  PowerLossFault() {
+    super(FaultTypes.POWER_LOSS);
   }
 
   @Override

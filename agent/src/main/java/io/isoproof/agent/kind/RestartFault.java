@@ -1,20 +1,14 @@
 package io.isoproof.agent.kind;
 
 import io.isoproof.api.FaultContext;
-import io.isoproof.api.FaultEffect;
-import io.isoproof.api.NodeFaultType;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.fault.NodeFaultDeclaration;
 import java.io.IOException;
 
 /** Stops a node cleanly. */
-final class RestartFault implements NodeFaultType {
-  @Override
-  public String getName() {
-    return "restart";
-  }
-
-  @Override
-  public FaultEffect getEffect() {
-    return FaultEffect.STOPS_NODE;
+final class RestartFault extends NodeFaultDeclaration {
+  RestartFault() {
+    super(FaultTypes.RESTART);
   }
 
   @Override

@@ -2,29 +2,16 @@ package io.isoproof.agent.kind;
 
 import io.isoproof.agent.service.ProcessFaultContext;
 import io.isoproof.api.FaultContext;
-import io.isoproof.api.FaultEffect;
-import io.isoproof.api.FaultParameter;
-import io.isoproof.api.NodeFaultType;
 import io.isoproof.api.PluginOption;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.fault.NodeFaultDeclaration;
 import java.io.IOException;
-import java.util.List;
 import java.util.Objects;
 
 /** One step of a rolling upgrade: stops a node cleanly, and changes the version of its starts. */
-final class UpgradeFault implements NodeFaultType {
-  @Override
-  public String getName() {
-    return "upgrade";
-  }
-
-  @Override
-  public FaultEffect getEffect() {
-    return FaultEffect.STOPS_NODE;
-  }
-
-  @Override
-  public List<FaultParameter> getParameters() {
-    return List.of(new FaultParameter.Identifier(PluginOption.VERSION));
+final class UpgradeFault extends NodeFaultDeclaration {
+  UpgradeFault() {
+    super(FaultTypes.UPGRADE);
   }
 
   @Override

@@ -5,12 +5,17 @@ import io.isoproof.agent.service.ProcessFaultContext;
 import io.isoproof.agent.volume.NodeVolume;
 import io.isoproof.agent.volume.VolumeRequirements;
 import io.isoproof.api.FaultContext;
-import io.isoproof.api.NodeFaultType;
+import io.isoproof.api.FaultType;
+import io.isoproof.core.fault.NodeFaultDeclaration;
 import java.io.IOException;
 import java.util.Optional;
 
 /** A fault on a node's volume. Nodes get volumes only if the schedule has such a fault. */
-abstract class VolumeFault implements NodeFaultType {
+abstract class VolumeFault extends NodeFaultDeclaration {
+  VolumeFault(FaultType declaration) {
+    super(declaration);
+  }
+
   static NodeVolume getVolume(FaultContext context) throws IOException {
     return ProcessFaultContext.getControl(context).getVolume();
   }

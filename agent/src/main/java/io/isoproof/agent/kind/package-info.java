@@ -1,4 +1,4 @@
-/** The built-in kinds of fault: one class for each. */
+/** Implements the built-in kinds of fault on nodes: one class for each. */
 @NullMarked
 package io.isoproof.agent.kind;
 

@@ -1,8 +1,8 @@
 package io.isoproof.agent.log;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.protocol.LogMatch;
 import io.isoproof.agent.protocol.LogStatus;
+import io.isoproof.core.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.isoproof.agent.log;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessTree;
 import io.isoproof.agent.protocol.LogMatch;
 import io.isoproof.agent.protocol.LogStatus;
+import io.isoproof.core.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

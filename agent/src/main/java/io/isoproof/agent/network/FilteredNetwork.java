@@ -2,13 +2,13 @@ package io.isoproof.agent.network;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.Fault.NetworkFault;
-import io.isoproof.agent.fault.Link;
-import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessEntry;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.LinkFaultType.LinkControl;
 import io.isoproof.api.Node;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.fault.Link;
+import io.isoproof.core.fault.LinkGroup;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.transport.Addresses;
 import java.io.IOException;

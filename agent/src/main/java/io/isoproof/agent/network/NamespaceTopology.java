@@ -1,12 +1,12 @@
 package io.isoproof.agent.network;
 
-import io.isoproof.agent.fault.Link;
-import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.agent.network.DropRule.Hook;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.fault.Link;
+import io.isoproof.core.fault.LinkGroup;
 import io.isoproof.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -2,8 +2,8 @@ package io.isoproof.agent.network;
 
 import io.isoproof.agent.config.AgentConfiguration;
 import io.isoproof.agent.fault.NetworkFaults;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
+import io.isoproof.core.config.RunAssignment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.isoproof.agent.network;
 
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
+import io.isoproof.core.config.RunAssignment;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.Map;

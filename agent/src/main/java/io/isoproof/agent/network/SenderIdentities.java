@@ -1,8 +1,8 @@
 package io.isoproof.agent.network;
 
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.core.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.isoproof.agent.network;
 
-import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.network.DropRule.Hook;
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.fault.Link;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

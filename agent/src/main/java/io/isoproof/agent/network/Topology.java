@@ -1,8 +1,8 @@
 package io.isoproof.agent.network;
 
-import io.isoproof.agent.fault.Link;
-import io.isoproof.agent.fault.LinkGroup;
 import io.isoproof.api.Node;
+import io.isoproof.core.fault.Link;
+import io.isoproof.core.fault.LinkGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package io.isoproof.agent.os;
 
+import io.isoproof.core.storage.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

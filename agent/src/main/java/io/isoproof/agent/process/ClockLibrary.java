@@ -1,9 +1,9 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ElfFile;
 import io.isoproof.agent.os.ProcessEntry;
+import io.isoproof.core.storage.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,6 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.JavaCommand;
@@ -12,8 +11,9 @@ import io.isoproof.agent.protocol.AgentRequest.StartProcess;
 import io.isoproof.agent.protocol.AgentRequest.StartRecorder;
 import io.isoproof.agent.protocol.AgentRequest.StartWorker;
 import io.isoproof.agent.protocol.Role;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.workload.SecretRedactor;

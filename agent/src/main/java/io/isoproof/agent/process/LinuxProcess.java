@@ -1,7 +1,6 @@
 package io.isoproof.agent.process;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.ProcessSet;
 import io.isoproof.agent.os.Signal;
@@ -9,6 +8,7 @@ import io.isoproof.agent.protocol.AgentRequest.StartProcess;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.service.ProcessControl;
 import io.isoproof.agent.service.ProcessRecord;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.transport.Json;
 import io.isoproof.transport.Protocol;
 import java.io.IOException;

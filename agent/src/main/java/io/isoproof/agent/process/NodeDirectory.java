@@ -1,6 +1,6 @@
 package io.isoproof.agent.process;
 
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

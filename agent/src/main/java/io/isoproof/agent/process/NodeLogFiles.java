@@ -1,11 +1,11 @@
 package io.isoproof.agent.process;
 
-import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.log.LogPaths;
 import io.isoproof.agent.log.LogSource;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import io.isoproof.api.support.ErrorMessages;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;

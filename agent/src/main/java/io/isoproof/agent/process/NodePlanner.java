@@ -1,17 +1,17 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.log.LogFollower;
 import io.isoproof.agent.network.Network;
 import io.isoproof.agent.os.Commands;
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.os.Polling;
 import io.isoproof.agent.os.Signal;
 import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
+import io.isoproof.core.storage.DurableFiles;
+import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.transport.RequestFailedException;
 import io.isoproof.workload.DatabaseHandles;
 import java.io.IOException;

@@ -1,13 +1,13 @@
 package io.isoproof.agent.process;
 
-import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.log.LogFollower;
 import io.isoproof.agent.log.LogPaths;
-import io.isoproof.agent.os.DurableFiles;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.volume.NodeVolume;
 import io.isoproof.agent.volume.VolumeOwner;
 import io.isoproof.api.Node;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.storage.DurableFiles;
+import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.workload.DatabaseHandles;
 import java.io.IOException;
 import java.nio.file.Path;

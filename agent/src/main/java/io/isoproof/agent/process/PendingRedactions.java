@@ -1,7 +1,7 @@
 package io.isoproof.agent.process;
 
-import io.isoproof.agent.config.OptionDigests;
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.config.OptionDigests;
+import io.isoproof.core.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.isoproof.agent.process;
 
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Database;
 import io.isoproof.api.Node;
+import io.isoproof.core.config.RunAssignment;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;

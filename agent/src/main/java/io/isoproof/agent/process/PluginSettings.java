@@ -1,11 +1,7 @@
 package io.isoproof.agent.process;
 
 import io.isoproof.agent.config.AgentConfiguration;
-import io.isoproof.agent.config.FaultCommand;
-import io.isoproof.agent.config.OptionDigests;
 import io.isoproof.agent.config.RunSecretFile;
-import io.isoproof.agent.protocol.OptionRequirement;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
@@ -14,6 +10,10 @@ import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.PluginOption.Scope;
 import io.isoproof.api.Plugins;
+import io.isoproof.core.config.OptionDigests;
+import io.isoproof.core.config.OptionRequirement;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.fault.FaultCommand;
 import io.isoproof.workload.DatabaseHandles;
 import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.isoproof.agent.process;
 
-import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.monitor.ExitFile;
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
+import io.isoproof.core.storage.RunDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.isoproof.agent.process;
 
-import io.isoproof.agent.config.RunDirectory;
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
+import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;
 import java.nio.file.Files;

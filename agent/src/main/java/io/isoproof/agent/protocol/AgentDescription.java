@@ -1,6 +1,7 @@
 package io.isoproof.agent.protocol;
 
 import io.isoproof.api.Node;
+import io.isoproof.core.config.RunAssignment;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.storage.RunCompletion;
 import io.isoproof.recorder.ClockFault;
 import io.isoproof.transport.Request;
 import io.isoproof.workload.WorkerParameters;

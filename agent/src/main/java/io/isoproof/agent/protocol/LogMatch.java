@@ -1,5 +1,7 @@
 package io.isoproof.agent.protocol;
 
+import io.isoproof.core.config.RunAssignment;
+
 /**
  * The first line of a node's logs that contains a pattern of one kind.
  *

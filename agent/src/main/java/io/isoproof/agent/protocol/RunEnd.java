@@ -1,5 +1,6 @@
 package io.isoproof.agent.protocol;
 
+import io.isoproof.core.storage.RunCompletion;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,9 +2,9 @@ package io.isoproof.agent.service;
 
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.agent.protocol.RunFile;
+import io.isoproof.core.config.RunAssignment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

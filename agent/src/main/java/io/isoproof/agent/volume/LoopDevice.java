@@ -5,7 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.isoproof.agent.os.CLibrary;
 import io.isoproof.agent.os.CLibrary.ErrnoException;
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -2,8 +2,8 @@ package io.isoproof.agent.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Polling;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.isoproof.agent.fault.FaultStatus.State;
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.isoproof.agent.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.isoproof.agent.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.config.RunDirectory;
+import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.workload.SecretRedactor;
 import java.io.IOException;
 import java.nio.file.Files;

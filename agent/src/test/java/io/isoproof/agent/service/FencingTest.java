@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentRequest.EndRun;
 import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.Role;
-import io.isoproof.agent.protocol.RunAssignment;
-import io.isoproof.agent.protocol.RunCompletion;
 import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.api.Cluster;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.storage.RunCompletion;
 import io.isoproof.transport.RequestFailedException;
 import io.isoproof.transport.RequestFailedException.Reason;
 import java.io.IOException;

@@ -4,18 +4,18 @@ import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.agent.kind.FaultImplementations;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.protocol.RunEnd;
 import io.isoproof.agent.protocol.RunFile;
 import io.isoproof.api.FaultType;
 import io.isoproof.api.LinkFaultType.LinkControl;
+import io.isoproof.core.config.RunAssignment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -157,7 +157,7 @@ final class InMemoryHost implements AgentHost {
 
     @Override
     public Optional<FaultType> findFaultType(String kind) {
-      return FaultTypes.findBuiltInType(kind);
+      return FaultImplementations.findBuiltInType(kind);
     }
 
     @Override

@@ -1,11 +1,11 @@
 package io.isoproof.benchmarks.overhead;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
 import io.isoproof.benchmarks.overhead.RateMeter.Measurement;
 import io.isoproof.benchmarks.recording.RecorderProcesses;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.workload.WorkloadOptions;

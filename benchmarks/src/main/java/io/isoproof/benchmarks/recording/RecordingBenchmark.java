@@ -1,7 +1,7 @@
 package io.isoproof.benchmarks.recording;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.JvmRole;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderConfiguration;
 import io.isoproof.recorder.RecorderGroup;

@@ -1,6 +1,5 @@
 package io.isoproof.benchmarks.sweep;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.api.Cluster;
@@ -11,6 +10,7 @@ import io.isoproof.benchmarks.preload.PreloadedCluster;
 import io.isoproof.benchmarks.preload.PreloadedDatabase;
 import io.isoproof.benchmarks.recording.LaunchOptions;
 import io.isoproof.benchmarks.recording.RecorderProcesses;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.history.batch.InvocationCounts;
 import io.isoproof.history.digest.ExpectedDigests;
 import io.isoproof.history.run.RunHistory;

@@ -1,10 +1,10 @@
 package io.isoproof.campaign.compare;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.campaign.CampaignDirectory;
 import io.isoproof.campaign.CampaignState;
 import io.isoproof.campaign.TestIdentity;
 import io.isoproof.campaign.run.RunResult;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.report.ResultsJson;
 import io.isoproof.report.RunDetails;

@@ -1,6 +1,6 @@
 package io.isoproof.campaign.run;
 
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.proof.AnomalyType;
 import io.isoproof.report.TransactionLatency;
 import io.isoproof.run.outcome.RunOutcome;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
+import io.isoproof.core.config.RunAssignment;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.placement.Cell;
 import io.isoproof.run.state.RunFiles;

@@ -1,8 +1,8 @@
 package io.isoproof.coordinator.fault;
 
 import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.fault.Link;
-import io.isoproof.agent.fault.LinkGroup;
+import io.isoproof.core.fault.Link;
+import io.isoproof.core.fault.LinkGroup;
 import io.isoproof.run.schedule.FaultSpecification;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -9,7 +9,7 @@ import io.isoproof.agent.protocol.CoordinatorRequest;
 import io.isoproof.agent.protocol.ProcessEvent;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
-import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.core.config.RunAssignment;
 import io.isoproof.transport.RequestFailedException;
 import io.isoproof.transport.RequestFailedException.Reason;
 import java.nio.file.Path;

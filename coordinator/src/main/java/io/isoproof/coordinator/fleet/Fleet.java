@@ -2,13 +2,13 @@ package io.isoproof.coordinator.fleet;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isoproof.agent.config.RunDirectory;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentProtocols;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
-import io.isoproof.agent.protocol.RunAssignment;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.transport.RequestFailedException;
 import io.isoproof.transport.RequestFailedException.Reason;

@@ -1,10 +1,8 @@
 package io.isoproof.coordinator.host;
 
-import io.isoproof.agent.config.OptionDigests;
 import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.os.CpuTimes;
 import io.isoproof.agent.os.ProcessEntry;
-import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
@@ -17,6 +15,8 @@ import io.isoproof.coordinator.status.CoordinatorOutput;
 import io.isoproof.coordinator.status.PrivateSettings;
 import io.isoproof.coordinator.status.StatusClient;
 import io.isoproof.coordinator.status.StatusRequest;
+import io.isoproof.core.config.OptionDigests;
+import io.isoproof.core.config.OptionRequirement;
 import io.isoproof.recorder.ControlClient;
 import io.isoproof.recorder.RecorderGroup;
 import io.isoproof.recorder.network.NetworkControlClient;

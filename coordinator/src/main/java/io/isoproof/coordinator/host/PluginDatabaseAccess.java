@@ -1,8 +1,6 @@
 package io.isoproof.coordinator.host;
 
-import io.isoproof.agent.config.OptionDigests;
 import io.isoproof.agent.protocol.AgentDescription;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Database;
 import io.isoproof.api.DatabasePlugin;
@@ -10,6 +8,8 @@ import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.support.ErrorMessages;
 import io.isoproof.coordinator.run.DatabaseAccess;
+import io.isoproof.core.config.OptionDigests;
+import io.isoproof.core.config.RunAssignment;
 import io.isoproof.history.Texts;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;

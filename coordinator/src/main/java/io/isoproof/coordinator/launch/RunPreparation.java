@@ -2,7 +2,7 @@ package io.isoproof.coordinator.launch;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
 import io.isoproof.run.config.TestFile;

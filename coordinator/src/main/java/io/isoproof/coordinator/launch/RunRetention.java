@@ -2,9 +2,9 @@ package io.isoproof.coordinator.launch;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isoproof.agent.AgentCleanup;
-import io.isoproof.agent.os.DurableFiles;
-import io.isoproof.agent.protocol.RunCompletion;
+import io.isoproof.core.storage.DurableFiles;
+import io.isoproof.core.storage.RunCompletion;
+import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.run.state.RunFiles;
 import io.isoproof.run.state.RunManifest;
 import io.isoproof.run.state.RunStatus;
@@ -82,7 +82,7 @@ public record RunRetention(RunFiles successor, Consumer<String> messageSink) {
    */
   public static boolean needsHeal(RunFiles run) throws IOException {
     if (!run.readManifest().usesFleet()) {
-      return AgentCleanup.hasLeftovers(run.directory());
+      return new RunDirectory(run.directory()).needsCleanup();
     }
     return !run.isHealed()
         && run.readStatus().stream()

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.LocalAgent;
-import io.isoproof.agent.config.LocalCredentials;
 import io.isoproof.agent.config.RunSecretFile;
 import io.isoproof.agent.network.PrivateNamespace;
 import io.isoproof.agent.os.PortReservation;
+import io.isoproof.core.config.LocalCredentials;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;

@@ -2,7 +2,7 @@ package io.isoproof.coordinator.launch;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.history.run.RunIdentity;
 import io.isoproof.history.storage.RunLayout;

@@ -3,12 +3,12 @@ package io.isoproof.coordinator.phase;
 import static java.util.Objects.requireNonNull;
 
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.agent.protocol.RunCompletion;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.fleet.RequestRetry;
 import io.isoproof.coordinator.run.CoordinatorHost;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.core.storage.RunCompletion;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.placement.Placement;

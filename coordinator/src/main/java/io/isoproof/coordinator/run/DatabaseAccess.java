@@ -1,8 +1,8 @@
 package io.isoproof.coordinator.run;
 
 import io.isoproof.agent.protocol.AgentDescription;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
+import io.isoproof.core.config.RunAssignment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

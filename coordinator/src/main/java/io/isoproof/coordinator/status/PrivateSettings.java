@@ -1,7 +1,7 @@
 package io.isoproof.coordinator.status;
 
-import io.isoproof.agent.config.OptionDigests;
-import io.isoproof.agent.protocol.OptionRequirement;
+import io.isoproof.core.config.OptionDigests;
+import io.isoproof.core.config.OptionRequirement;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;
 import java.util.HashMap;

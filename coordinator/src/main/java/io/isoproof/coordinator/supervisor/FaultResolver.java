@@ -1,7 +1,6 @@
 package io.isoproof.coordinator.supervisor;
 
 import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.ProcessStatus;
 import io.isoproof.agent.protocol.Role;
@@ -10,6 +9,7 @@ import io.isoproof.coordinator.fault.FaultTranslator;
 import io.isoproof.coordinator.fault.MinoritySelector;
 import io.isoproof.coordinator.fleet.AgentSession;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;

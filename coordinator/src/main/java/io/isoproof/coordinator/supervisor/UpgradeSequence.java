@@ -1,7 +1,7 @@
 package io.isoproof.coordinator.supervisor;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.coordinator.fault.FaultLog;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.schedule.FaultSpecification;

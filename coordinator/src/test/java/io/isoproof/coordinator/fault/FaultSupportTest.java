@@ -3,10 +3,10 @@ package io.isoproof.coordinator.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.placement.PlacementPlanner;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.FakePlugin;
 import io.isoproof.run.config.TestConfiguration;

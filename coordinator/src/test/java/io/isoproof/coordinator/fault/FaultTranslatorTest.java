@@ -3,11 +3,11 @@ package io.isoproof.coordinator.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.fault.Link;
-import io.isoproof.agent.fault.LinkGroup;
-import io.isoproof.agent.fault.PartitionShape;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultType;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.fault.Link;
+import io.isoproof.core.fault.LinkGroup;
+import io.isoproof.core.fault.PartitionShape;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;

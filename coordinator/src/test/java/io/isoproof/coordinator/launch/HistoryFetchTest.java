@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.protocol.AgentDescription;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.CoordinatorRequest;
@@ -14,6 +13,7 @@ import io.isoproof.coordinator.fleet.AgentConnection;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.fleet.Fleet;
 import io.isoproof.coordinator.host.SystemScheduler;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.history.run.HistoryWriter;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.history.storage.Membership;

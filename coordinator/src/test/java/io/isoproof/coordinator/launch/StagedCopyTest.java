@@ -2,7 +2,7 @@ package io.isoproof.coordinator.launch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.history.run.HistoryWriter;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.history.storage.RunLayout;

@@ -2,10 +2,10 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.RunPhase;

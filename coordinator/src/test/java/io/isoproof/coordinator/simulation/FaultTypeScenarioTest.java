@@ -2,11 +2,11 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultContext;
 import io.isoproof.api.FaultEffect;
 import io.isoproof.api.FaultType;
 import io.isoproof.api.NodeFaultType;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunPhase;

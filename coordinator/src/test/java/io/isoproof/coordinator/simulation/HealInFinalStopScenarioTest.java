@@ -2,8 +2,8 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.ClusterSwept.Status;
 import io.isoproof.run.log.ControlRecord;

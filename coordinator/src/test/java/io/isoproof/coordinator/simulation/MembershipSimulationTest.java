@@ -2,7 +2,6 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.api.FaultType;
 import io.isoproof.api.support.WipeFault;
@@ -10,6 +9,7 @@ import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
 import io.isoproof.coordinator.simulation.SimulatedMembership.RemoveMemberFault;
 import io.isoproof.coordinator.simulation.SimulatedMembership.Step;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;

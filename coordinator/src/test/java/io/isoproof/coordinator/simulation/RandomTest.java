@@ -1,7 +1,7 @@
 package io.isoproof.coordinator.simulation;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultType;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.outcome.RunOutcome;

@@ -2,9 +2,9 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultType;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;

@@ -1,9 +1,9 @@
 package io.isoproof.coordinator.simulation;
 
 import io.isoproof.agent.protocol.AgentDescription;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Node;
 import io.isoproof.coordinator.run.DatabaseAccess;
+import io.isoproof.core.config.RunAssignment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

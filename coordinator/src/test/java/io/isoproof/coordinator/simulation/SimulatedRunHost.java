@@ -4,12 +4,11 @@ import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.NetworkFaults;
 import io.isoproof.agent.fault.UndoLog;
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.agent.kind.FaultImplementations;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.AgentStatus;
 import io.isoproof.agent.protocol.LogStatus;
 import io.isoproof.agent.protocol.ProcessStatus;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.agent.protocol.RunFile;
 import io.isoproof.agent.service.AgentHost;
 import io.isoproof.agent.service.ProcessControl;
@@ -17,6 +16,8 @@ import io.isoproof.agent.service.ProcessRecord;
 import io.isoproof.agent.service.RunHost;
 import io.isoproof.api.FaultType;
 import io.isoproof.api.LinkFaultType.LinkControl;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,7 +132,7 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
 
   @Override
   public Optional<FaultType> findFaultType(String kind) {
-    return FaultTypes.findBuiltInType(kind)
+    return FaultImplementations.findBuiltInType(kind)
         .or(
             () ->
                 run.customFaultTypes.stream()

@@ -2,8 +2,8 @@ package io.isoproof.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.FaultSpecification;

@@ -1,6 +1,6 @@
 package io.isoproof.coordinator.simulation;
 
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome.Kind;
 import io.isoproof.run.schedule.FaultSpecification;

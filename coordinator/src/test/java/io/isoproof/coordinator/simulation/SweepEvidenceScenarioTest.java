@@ -3,10 +3,10 @@ package io.isoproof.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.Role;
 import io.isoproof.checker.CheckResult;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.ClusterSwept;

@@ -2,8 +2,8 @@ package io.isoproof.coordinator.supervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultType;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;

@@ -1,7 +1,7 @@
 package io.isoproof.report.output;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.checker.Verdict;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.report.ProofFile;
 import io.isoproof.report.ResultsJson;
 import io.isoproof.report.explain.KeyTimelines;

@@ -1,6 +1,6 @@
 package io.isoproof.report.output;
 
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.history.HistorySource;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.proof.AnomalyType;

@@ -2,10 +2,6 @@ package io.isoproof.run.config;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isoproof.agent.config.FaultCommand;
-import io.isoproof.agent.config.OptionDigests;
-import io.isoproof.agent.custom.CommandFault;
-import io.isoproof.agent.protocol.OptionRequirement;
 import io.isoproof.api.DatabasePlugin;
 import io.isoproof.api.FaultEffect;
 import io.isoproof.api.NodeFaultType;
@@ -13,6 +9,10 @@ import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
 import io.isoproof.api.ReadPattern;
 import io.isoproof.api.support.EmbeddedSecret;
+import io.isoproof.core.config.OptionDigests;
+import io.isoproof.core.config.OptionRequirement;
+import io.isoproof.core.fault.CommandFaultDeclaration;
+import io.isoproof.core.fault.FaultCommand;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.config.TestConfiguration.DatabaseSection;
 import io.isoproof.run.schedule.ClusterNames;
@@ -110,7 +110,8 @@ final class DatabaseParser {
         "command-faults",
         () ->
             commandFaults.forEach(
-                (kind, effect) -> addType.accept(new CommandFault(kind, effect, localOptions))));
+                (kind, effect) ->
+                    addType.accept(new CommandFaultDeclaration(kind, effect, localOptions))));
     return catalog;
   }
 

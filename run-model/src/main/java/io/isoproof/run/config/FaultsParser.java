@@ -1,10 +1,10 @@
 package io.isoproof.run.config;
 
-import io.isoproof.agent.fault.PartitionShape;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultParameter;
 import io.isoproof.api.FaultType;
 import io.isoproof.api.NodeFaultType;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.fault.PartitionShape;
 import io.isoproof.run.schedule.FaultSpecification;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.schedule.ScheduledFault;

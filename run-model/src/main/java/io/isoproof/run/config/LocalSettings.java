@@ -3,8 +3,8 @@ package io.isoproof.run.config;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.isoproof.agent.config.OptionDigests;
-import io.isoproof.agent.protocol.OptionRequirement;
+import io.isoproof.core.config.OptionDigests;
+import io.isoproof.core.config.OptionRequirement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.isoproof.run.config;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import io.isoproof.agent.config.FaultCommand;
 import io.isoproof.api.FaultEffect;
+import io.isoproof.core.fault.FaultCommand;
 import io.isoproof.run.config.TestConfiguration.DatabaseSection;
 import io.isoproof.run.config.TestConfiguration.Timeouts;
 import io.isoproof.run.config.TestConfiguration.WorkloadSection;

@@ -2,7 +2,7 @@ package io.isoproof.run.config;
 
 import static java.util.Objects.requireNonNull;
 
-import io.isoproof.agent.config.OptionDigests;
+import io.isoproof.core.config.OptionDigests;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.proof.ModelNames;
 import io.isoproof.recorder.RecorderConfiguration;

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.isoproof.agent.fault.PartitionShape;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultEffect;
 import io.isoproof.api.FaultParameter;
 import io.isoproof.api.FaultType;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.fault.PartitionShape;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package io.isoproof.run.schedule;
 
-import io.isoproof.agent.fault.PartitionShape;
 import io.isoproof.api.FaultParameter.SignedDuration;
+import io.isoproof.core.fault.PartitionShape;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;

@@ -2,7 +2,7 @@ package io.isoproof.run.schedule;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
-import io.isoproof.agent.kind.FaultTypes;
+import io.isoproof.core.fault.FaultTypes;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;

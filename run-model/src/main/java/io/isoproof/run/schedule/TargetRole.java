@@ -1,8 +1,8 @@
 package io.isoproof.run.schedule;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultType;
+import io.isoproof.core.fault.FaultTypes;
 import java.util.List;
 
 /** The kind of process that a fault targets. */

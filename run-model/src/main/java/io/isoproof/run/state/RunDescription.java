@@ -1,13 +1,13 @@
 package io.isoproof.run.state;
 
-import io.isoproof.agent.kind.FaultTypes;
-import io.isoproof.agent.protocol.CustomFaults;
-import io.isoproof.agent.protocol.OptionRequirement;
-import io.isoproof.agent.protocol.RunAssignment;
 import io.isoproof.api.Cluster;
 import io.isoproof.api.FaultEffect;
 import io.isoproof.api.Node;
 import io.isoproof.api.PluginOption;
+import io.isoproof.core.config.OptionRequirement;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.fault.CustomFaults;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.placement.Placement;
 import io.isoproof.run.schedule.FaultSpecification;

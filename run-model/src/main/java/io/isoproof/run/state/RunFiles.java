@@ -3,8 +3,7 @@ package io.isoproof.run.state;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.isoproof.agent.AgentCleanup;
-import io.isoproof.agent.config.RunDirectory;
+import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.ScheduleFormatter;
@@ -102,7 +101,7 @@ public record RunFiles(Path directory) {
         || readOutcome().filter(outcome -> outcome.kind() == RunOutcome.Kind.BAD_INPUT).isEmpty()
         || (manifest.usesFleet()
             ? manifest.configuration().database().leaveRunning()
-            : AgentCleanup.hasLeftovers(directory));
+            : new RunDirectory(directory).needsCleanup());
   }
 
   /** Returns whether this new run has neither called {@link #lockRun} nor failed before that. */

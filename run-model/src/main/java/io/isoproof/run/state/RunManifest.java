@@ -1,7 +1,7 @@
 package io.isoproof.run.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.isoproof.agent.config.LocalCredentials;
+import io.isoproof.core.config.LocalCredentials;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.LocalSettings;

@@ -1,6 +1,6 @@
 package io.isoproof.run.state;
 
-import io.isoproof.agent.protocol.RunCompletion;
+import io.isoproof.core.storage.RunCompletion;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;

@@ -3,9 +3,9 @@ package io.isoproof.run.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.isoproof.agent.fault.PartitionShape;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.api.FaultType;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.fault.PartitionShape;
 import io.isoproof.proof.ConsistencyModel;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.transport.Json;

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.AgentRequest;
-import io.isoproof.agent.protocol.RunAssignment;
-import io.isoproof.agent.protocol.RunCompletion;
 import io.isoproof.agent.protocol.RunFile;
+import io.isoproof.core.config.RunAssignment;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.storage.RunCompletion;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

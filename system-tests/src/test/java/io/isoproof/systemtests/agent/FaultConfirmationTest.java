@@ -9,11 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.fault.Link;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ListeningSockets;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.fault.Link;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.Signal;
 import io.isoproof.agent.protocol.AgentRequest;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,14 +10,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
-import io.isoproof.agent.fault.Link;
-import io.isoproof.agent.fault.LinkGroup;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.network.NftablesFilter;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.api.Node;
+import io.isoproof.core.fault.FaultTypes;
+import io.isoproof.core.fault.Link;
+import io.isoproof.core.fault.LinkGroup;
 import io.isoproof.workload.WorkerRequest;
 import java.io.IOException;
 import java.net.DatagramPacket;

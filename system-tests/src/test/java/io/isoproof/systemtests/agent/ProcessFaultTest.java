@@ -10,12 +10,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessSet;
 import io.isoproof.agent.process.ClockLibrary;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessStatus;
+import io.isoproof.core.fault.FaultTypes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

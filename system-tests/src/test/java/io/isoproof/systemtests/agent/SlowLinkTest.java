@@ -8,10 +8,10 @@ import static io.isoproof.systemtests.agent.TestFaults.createPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.AgentCleanup;
-import io.isoproof.agent.fault.Link;
 import io.isoproof.agent.network.NftablesFilter;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.api.Node;
+import io.isoproof.core.fault.Link;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.isoproof.systemtests.agent;
 
 import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.fault.Link;
-import io.isoproof.agent.fault.LinkGroup;
+import io.isoproof.core.fault.Link;
+import io.isoproof.core.fault.LinkGroup;
 import java.util.List;
 import java.util.Map;
 

@@ -3,9 +3,9 @@ package io.isoproof.systemtests.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.agent.fault.Fault;
-import io.isoproof.agent.kind.FaultTypes;
 import io.isoproof.agent.protocol.AgentRequest;
 import io.isoproof.agent.protocol.ProcessEvent;
+import io.isoproof.core.fault.FaultTypes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -5,7 +5,7 @@ import static io.isoproof.systemtests.plugins.RedisRuns.createConformanceCommand
 import static io.isoproof.systemtests.plugins.RedisRuns.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.os.DurableFiles;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.systemtests.ExtendedTest;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.TestRun;

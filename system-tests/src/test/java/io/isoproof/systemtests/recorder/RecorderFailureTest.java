@@ -4,12 +4,12 @@ import static io.isoproof.systemtests.IsoproofProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.isoproof.agent.os.DurableFiles;
 import io.isoproof.agent.os.JvmRole;
 import io.isoproof.benchmarks.recording.LoadOptions;
 import io.isoproof.benchmarks.recording.RecorderProcesses;
 import io.isoproof.benchmarks.recording.RecordingLoad;
 import io.isoproof.benchmarks.recording.WorkerDigests;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.history.ControlRecord;
 import io.isoproof.history.run.RunHistory;
 import io.isoproof.history.storage.RunLayout;

@@ -1,4 +1,4 @@
-package io.isoproof.agent.config;
+package io.isoproof.core.config;
 
 import io.isoproof.transport.CredentialsGenerator;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.isoproof.agent.os;
+package io.isoproof.core.storage;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -15,7 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The agent's state files and directories. */
+/** Reads and durably writes state files and directories. */
 public final class DurableFiles {
   private DurableFiles() {}
 

@@ -1,7 +1,8 @@
-package io.isoproof.agent.protocol;
+package io.isoproof.core.config;
 
 import io.isoproof.api.Cluster;
 import io.isoproof.api.Node;
+import io.isoproof.core.fault.CustomFaults;
 import io.isoproof.recorder.protocol.RecorderPlacement;
 import java.io.IOException;
 import java.util.HashMap;

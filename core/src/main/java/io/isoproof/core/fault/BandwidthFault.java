@@ -1,13 +1,11 @@
-package io.isoproof.agent.kind;
+package io.isoproof.core.fault;
 
-import io.isoproof.agent.network.PacketQueue;
 import io.isoproof.api.FaultParameter;
 import io.isoproof.api.FaultParameter.IntegerRange;
 import io.isoproof.api.LinkFaultType;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Limits the throughput of each link between a target and another node. */
 final class BandwidthFault implements LinkFaultType {
@@ -22,11 +20,6 @@ final class BandwidthFault implements LinkFaultType {
   @Override
   public List<FaultParameter> getParameters() {
     return List.of(KBIT_PER_SECOND);
-  }
-
-  @Override
-  public Optional<String> findMissingRequirement() {
-    return PacketQueue.findProblem();
   }
 
   @Override

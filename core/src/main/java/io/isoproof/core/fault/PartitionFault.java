@@ -1,6 +1,5 @@
-package io.isoproof.agent.kind;
+package io.isoproof.core.fault;
 
-import io.isoproof.agent.fault.PartitionShape;
 import io.isoproof.api.FaultParameter;
 import io.isoproof.api.LinkFaultType;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.isoproof.agent.protocol;
+package io.isoproof.core.fault;
 
 import io.isoproof.api.FaultEffect;
 import java.time.Duration;

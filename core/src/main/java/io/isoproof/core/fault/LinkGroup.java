@@ -1,4 +1,4 @@
-package io.isoproof.agent.fault;
+package io.isoproof.core.fault;
 
 import java.util.List;
 import java.util.stream.Stream;

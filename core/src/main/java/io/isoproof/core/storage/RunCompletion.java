@@ -1,4 +1,4 @@
-package io.isoproof.agent.protocol;
+package io.isoproof.core.storage;
 
 /** How far a run got, which decides how retention treats it. */
 public enum RunCompletion {

@@ -1,4 +1,4 @@
-package io.isoproof.agent.config;
+package io.isoproof.core.fault;
 
 import java.util.Locale;
 import java.util.stream.Stream;

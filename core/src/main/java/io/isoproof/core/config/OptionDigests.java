@@ -1,4 +1,4 @@
-package io.isoproof.agent.config;
+package io.isoproof.core.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

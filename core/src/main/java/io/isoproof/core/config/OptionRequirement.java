@@ -1,4 +1,4 @@
-package io.isoproof.agent.protocol;
+package io.isoproof.core.config;
 
 import java.util.List;
 import java.util.Map;

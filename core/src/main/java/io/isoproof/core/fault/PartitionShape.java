@@ -1,4 +1,4 @@
-package io.isoproof.agent.fault;
+package io.isoproof.core.fault;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.isoproof.api.FaultParameter;

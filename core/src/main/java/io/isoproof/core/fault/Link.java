@@ -1,4 +1,4 @@
-package io.isoproof.agent.fault;
+package io.isoproof.core.fault;
 
 /** The packets that {@code from} sends to {@code to}. Each is a node name or {@link #CLIENTS}. */
 public record Link(String from, String to) {

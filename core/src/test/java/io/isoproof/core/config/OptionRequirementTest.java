@@ -1,8 +1,7 @@
-package io.isoproof.agent.protocol;
+package io.isoproof.core.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.isoproof.agent.config.OptionDigests;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

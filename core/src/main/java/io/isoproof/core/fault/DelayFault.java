@@ -1,6 +1,5 @@
-package io.isoproof.agent.kind;
+package io.isoproof.core.fault;
 
-import io.isoproof.agent.network.PacketQueue;
 import io.isoproof.api.FaultParameter;
 import io.isoproof.api.FaultParameter.DurationRange;
 import io.isoproof.api.LinkFaultType;
@@ -35,11 +34,6 @@ final class DelayFault implements LinkFaultType {
         : Optional.of(
             "the jitter of %s exceeds the latency of %s. Lower the jitter, or raise the latency"
                 .formatted(parameters.get(JITTER.name()), parameters.get(LATENCY.name())));
-  }
-
-  @Override
-  public Optional<String> findMissingRequirement() {
-    return PacketQueue.findProblem();
   }
 
   @Override

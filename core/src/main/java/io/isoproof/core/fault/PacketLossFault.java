@@ -1,13 +1,11 @@
-package io.isoproof.agent.kind;
+package io.isoproof.core.fault;
 
-import io.isoproof.agent.network.NftablesFilter;
 import io.isoproof.api.FaultParameter;
 import io.isoproof.api.FaultParameter.IntegerRange;
 import io.isoproof.api.LinkFaultType;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Drops packets at random on all links between a target and another node. */
 final class PacketLossFault implements LinkFaultType {
@@ -21,11 +19,6 @@ final class PacketLossFault implements LinkFaultType {
   @Override
   public List<FaultParameter> getParameters() {
     return List.of(LOSS_PERCENT);
-  }
-
-  @Override
-  public Optional<String> findMissingRequirement() {
-    return NftablesFilter.findProblem();
   }
 
   @Override
