@@ -1,7 +1,5 @@
 package io.isoproof.history;
 
-import io.isoproof.history.codec.ByteReader;
-import io.isoproof.history.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -63,30 +61,5 @@ public record BlockBounds(
             .anyMatch(
                 prefix ->
                     intervals.overlapsInterval(prefix << keyShift, ((prefix + 1) << keyShift) - 1));
-  }
-
-  public void writeTo(ByteWriter writer) {
-    writer.writeSigned(minWallMicros);
-    writer.writeSigned(maxWallMicros);
-    writer.writeSigned(maxProcess);
-    writer.writeUnsigned(keyShift);
-    writer.writeUnsigned(keyPrefixes.size());
-    for (int index = 0; index < keyPrefixes.size(); index++) {
-      writer.writeSigned(
-          keyPrefixes.getLong(index) - (index == 0 ? 0 : keyPrefixes.getLong(index - 1)));
-    }
-  }
-
-  public static BlockBounds readFrom(ByteReader reader) {
-    long minWallMicros = reader.readSigned();
-    long maxWallMicros = reader.readSigned();
-    long maxProcess = reader.readSigned();
-    int keyShift = reader.readBoundedInt("key shift", Long.SIZE - 1);
-    long[] prefixes = new long[reader.readCount("key prefix count")];
-    for (int index = 0; index < prefixes.length; index++) {
-      prefixes[index] = (index == 0 ? 0 : prefixes[index - 1]) + reader.readSigned();
-    }
-    return new BlockBounds(
-        minWallMicros, maxWallMicros, maxProcess, keyShift, LongArrayList.wrap(prefixes));
   }
 }

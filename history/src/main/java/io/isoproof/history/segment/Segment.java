@@ -157,7 +157,7 @@ public final class Segment {
     }
     Arrays.stream(invocationEnds).forEach(header::writeUnsigned);
     header.writeByte(HAS_BOUNDS);
-    bounds.writeTo(header);
+    BlockBoundsCodec.writeBounds(bounds, header);
     int minLength = summary.payloadBytes() / MAX_EXPANSION_RATIO;
     header.writeBytes(new byte[Math.max(0, minLength - sectionBytes)]);
     byte[] headerBytes = header.toChecksummedArray();
@@ -183,7 +183,7 @@ public final class Segment {
             readExtent(bytes, length, new Extent(PREFIX_BYTES, summaryLength), new byte[0]),
             summaryLength);
     reader.skipBytes(boundsOffset);
-    return Optional.of(BlockBounds.readFrom(reader));
+    return Optional.of(BlockBoundsCodec.readBounds(reader));
   }
 
   /** Returns the highest {@link Batch#getInvocationEnd} among the batches of one stream. */

@@ -77,10 +77,10 @@ class SegmentsTest {
     LongList keys = LongArrayList.toList(new SplittableRandom(4).longs(5_000));
     keys.addAll(LongList.of(Long.MIN_VALUE, Long.MAX_VALUE, -1));
     ByteWriter writer = new ByteWriter();
-    new BlockBounds.Builder().buildBounds(keys).writeTo(writer);
+    BlockBoundsCodec.writeBounds(new BlockBounds.Builder().buildBounds(keys), writer);
     byte[] bytes = writer.toByteArray();
 
-    BlockBounds bounds = BlockBounds.readFrom(new ByteReader(bytes, 0, bytes.length));
+    BlockBounds bounds = BlockBoundsCodec.readBounds(new ByteReader(bytes, 0, bytes.length));
 
     assertThat(bytes).hasSizeLessThan(2_000);
     assertThat(keys.longStream())
