@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.api.StatementFormatter;
 import io.isoproof.api.Transaction;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.proof.Proof;
 import io.isoproof.proof.json.ProofJson;
-import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.report.explain.BugBundle;
 import io.isoproof.report.explain.BugSubject;
 import io.isoproof.report.explain.NodeLog;
