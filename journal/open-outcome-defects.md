@@ -10,7 +10,9 @@ The README's [known issues](../README.md#known-issues) are the open bugs.
 - The reference store does not refuse a data directory in its former format.
 - A volume's file that another program first opens between the final stop and the run's end is printed as stuck, but is not in the outcome.
 - An `upgrade` step whose request dies with its agent is not repeated. `versions` shows that.
-- A live count of cycles once fell from 9 to 7 during a cell's final check, and the status showed 9 again afterwards.
+- A live count of cycles can fall for a moment [during the final check](live-throughput.md). The result has the exact count.
+- A damaged `run.json` gives an error without the file's name.
+- An `upgrade` step that starts within milliseconds of a crash of its node gets no clean stop.
 - With `faults.concurrency`, a short run can be `unknown` because of skipped faults.
 - MongoDB once failed the conformance check `blocking` at a load average of about 120: 1 of 193 transactions was still blocked 4 s after its timeout and an interrupt. The cause is unknown.
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
