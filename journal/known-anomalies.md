@@ -26,6 +26,7 @@ Options marked "tried" were built. The others were rejected by reasoning.
 
 `KnownAnomalyOracleTest` lists every simple cycle of a small history, and declares most of them. If the check reports no uncovered cycle, there must be no uncovered pair, and each
 uncovered longer cycle must share an edge with a covered one that is more severe and whose declared kinds it has. Where that covered cycle has parallel edges, only the shared edge is required. 40,000 seeds passed.
+It fails without the second search, and with only the widest subgraph. It passes if only one cycle is removed for each vertex, so `KnownAnomalyCheckTest` has that case.
 
 | Test, at 2,000 transactions a second | Seeds | Exit codes |
 |---|---|---|
@@ -53,9 +54,28 @@ The history has 2 million transactions of 800 workers, a fifth of them with stal
 The wrong guess was that a search stays near its page. A stale reader follows the writer that it missed, so the pairs of later pages led each search through the rest of the history.
 Skipping finished nodes was not timed by itself.
 
+## Giving up
+
+The generator's `--isolation broken` has one huge component of long cycles. Each page and each group had its own budget, so 2 million transactions spent all of them in turn. Scanning other pages for their pairs, and
+testing the real-time order within a long walk, cost no budget. A live check repeated the work in each update. Both are now counted, and a live check that exceeds the total waits for the end of the history.
+
+| History under `strong-snapshot-isolation` | Visits for each transaction |
+|---|---|
+| A run of `examples/known-anomalies.yaml` | 1 |
+| 1 million, with 0.01% of the snapshots 300,000 transactions old | 13, with a page's scan counted 16 times as high as now |
+| 300,000, with a fifth of the snapshots 4,000 transactions old | About 100, of which 60 in the searches of single pages. The result is complete |
+
+| Limit for the whole history, beyond 34 million visits | Result |
+|---|---|
+| 16 visits for each transaction (tried) | Too close to the second row |
+| 128, and an eighth of the pages over their budgets (tried) | The broken history was still in its page searches after 284 s of CPU |
+| 128, of which 16 in incomplete page searches | It is `unknown` after 248 s of CPU, with the 56 proofs that the plain check has after 30 s. The machine was overloaded |
+
+The price is that a history like the third row should be `unknown` from about 750,000 transactions.
+
 ## Left open
 
-- The generator's `--isolation broken` has few pairs and one huge component of long cycles. With all its types declared, the first version gave up after 244 s of CPU, against 4.6 s for the plain check, and the last had not ended after 4 minutes.
+- A history of 360 million transactions that exceeds the budget would still use hours of CPU, so `timeouts.check` ends it first. That was not run.
 - Without declarations, a budget limits the count of long cycles: 44 instead of 7,211 above, and 14 instead of 65 in two runs of MariaDB. A suggested `max-rate` can therefore be too low once.
 - An uncovered cycle can contain a covered one. It then fails the run with a count but no proof of its own, because proofs are minimal.
 - A run's declarations cannot be replaced in a later check, because its log has announced the anomalies that were new then.

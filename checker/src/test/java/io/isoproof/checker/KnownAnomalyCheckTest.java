@@ -103,11 +103,11 @@ class KnownAnomalyCheckTest {
   @Test
   void searchGivesUpOnceManyPagesExceedTheirBudgetsAndKeepsItsProofs() {
     AnomalyPattern pattern = new AnomalyPattern(AnomalyType.G1C, List.of());
-    addWriteReadCycle(40);
+    addWriteReadCycle(30);
     assertThat(requireNonNull(checkWithSmallPages(pattern).knownCheck()).unknownReasonsByCluster())
         .isEmpty();
-    for (int index = 0; index < 40; index++) {
-      addWriteReadCycle(40);
+    for (int index = 0; index < 100; index++) {
+      addWriteReadCycle(30);
     }
 
     CheckResult result = checkWithSmallPages(pattern);

@@ -30,6 +30,8 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
   /** Above this length, a simple cycle is not searched for chords. */
   private static final int MAX_MINIMIZED_LENGTH = 64;
 
+  private static final int REALTIME_TESTS_PER_VISIT = 64;
+
   private final DependencyGraph graph;
   private final TimelineUnion timelines;
   private final DepthFirstSearch depthFirst;
@@ -134,7 +136,7 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
     long visitCount = breadthFirst.getVisitCount();
     budget.addVisits(visitCount);
     if (walk.isEmpty() && visitCount >= maxNodeCount) {
-      budget.recordFailure();
+      budget.markExceeded();
     }
     return walk.isEmpty() ? walk : minimizeWalk(walk, budget);
   }
@@ -200,7 +202,10 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
     return false;
   }
 
-  /** Returns a shortest cycle among the vertices of the closed {@code walk}. */
+  /**
+   * Returns a shortest cycle among the vertices of the closed {@code walk}, or an empty list if
+   * {@code budget} does not suffice.
+   */
   private LongList minimizeWalk(LongList walk, SearchBudget budget) {
     LongSet members = new LongOpenHashSet();
     LongList starts = new LongArrayList();
@@ -213,11 +218,15 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
       for (int state = RESTRICTED; state <= UNRESTRICTED; state++) {
         LongList other =
             breadthFirst.findCycle(
-                (_, node, predecessors) -> listInducedPredecessors(members, node, predecessors),
+                (_, node, predecessors) ->
+                    listInducedPredecessors(members, node, predecessors, budget),
                 automaton,
                 packNode(starts.getLong(index), state),
                 Integer.MAX_VALUE);
         budget.addVisits(breadthFirst.getVisitCount());
+        if (budget.isExceeded()) {
+          return LongList.of();
+        }
         if (!other.isEmpty() && other.size() < walk.size()) {
           return minimizeWalk(other, budget);
         }
@@ -226,11 +235,16 @@ final class ResidualGraph implements DepthFirstSearch.EdgeFilter {
     return walk;
   }
 
-  private void listInducedPredecessors(LongSet members, long node, LongList predecessors) {
+  private void listInducedPredecessors(
+      LongSet members, long node, LongList predecessors, SearchBudget budget) {
+    if (budget.isExceeded()) {
+      return;
+    }
     listStoredPredecessors(node, predecessors);
     predecessors.removeIf((long other) -> !members.contains(getVertex(other)));
     int state = automaton.getStateAfterRealtime(getState(node));
     if (state != CycleAutomaton.REJECTED) {
+      budget.addVisits(members.size() / REALTIME_TESTS_PER_VISIT);
       members.forEach(
           (long member) -> {
             if (precedesInRealTime(member, getVertex(node))) {

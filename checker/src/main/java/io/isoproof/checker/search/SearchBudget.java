@@ -7,22 +7,25 @@ final class SearchBudget {
   /** The limits of all searches of a history together. Thread-safe. */
   static final class Total {
     private final AtomicLong remainingVisits;
-    private final AtomicLong remainingFailures;
+    private final AtomicLong remainingIncompleteVisits;
 
-    /** At most {@code maxFailureCount} searches may exceed their own budgets. */
-    Total(long maxVisitCount, long maxFailureCount) {
+    /** {@code maxIncompleteVisitCount} bounds the searches that have to be repeated. */
+    Total(long maxVisitCount, long maxIncompleteVisitCount) {
       remainingVisits = new AtomicLong(maxVisitCount);
-      remainingFailures = new AtomicLong(maxFailureCount);
+      remainingIncompleteVisits = new AtomicLong(maxIncompleteVisitCount);
     }
 
-    /** Deducts what an earlier search took, whose result is kept. */
-    void deductSearch(SearchBudget budget) {
+    /** Deducts the visits of an earlier search whose result is kept. */
+    void deductKeptSearch(SearchBudget budget) {
       remainingVisits.addAndGet(-budget.visitCount);
-      remainingFailures.addAndGet(budget.hasFailed ? -1 : 0);
+    }
+
+    void deductIncompleteSearch(SearchBudget budget) {
+      remainingIncompleteVisits.addAndGet(-budget.visitCount);
     }
 
     boolean isExceeded() {
-      return remainingVisits.get() < 0 || remainingFailures.get() < 0;
+      return remainingVisits.get() < 0 || remainingIncompleteVisits.get() < 0;
     }
   }
 
@@ -30,24 +33,20 @@ final class SearchBudget {
   private final long maxVisitCount;
   private final Total total;
   private long visitCount;
-  private boolean hasFailed;
-  private boolean hasSeenExceededTotal;
+  private boolean isExceeded;
 
   /** {@code maxNodeCount} bounds one search's memory, and {@code maxVisitCount} the time of all. */
   SearchBudget(int maxNodeCount, long maxVisitCount, Total total) {
     this.maxNodeCount = maxNodeCount;
     this.maxVisitCount = maxVisitCount;
     this.total = total;
-    hasSeenExceededTotal = total.isExceeded();
+    isExceeded = total.isExceeded();
   }
 
   void addVisits(long count) {
     visitCount += count;
     total.remainingVisits.addAndGet(-count);
-    if (visitCount > maxVisitCount) {
-      recordFailure();
-    }
-    hasSeenExceededTotal = total.isExceeded();
+    isExceeded |= visitCount > maxVisitCount || total.isExceeded();
   }
 
   /** Returns the most nodes that the next breadth-first search may reach. */
@@ -55,16 +54,12 @@ final class SearchBudget {
     return Math.clamp(maxVisitCount - visitCount, 1, maxNodeCount);
   }
 
-  /** Records that a search has reached one of this budget's own limits. */
-  void recordFailure() {
-    if (!hasFailed) {
-      hasFailed = true;
-      total.remainingFailures.decrementAndGet();
-    }
+  void markExceeded() {
+    isExceeded = true;
   }
 
   /** Returns whether a search may have missed a cycle. */
   boolean isExceeded() {
-    return hasFailed || hasSeenExceededTotal;
+    return isExceeded;
   }
 }

@@ -38,9 +38,8 @@ public final class UncoveredCycleSearch {
   private static final int EXTRA_GROUP_VISITS_PER_ROW = 2048;
   private static final int MAX_NODES_PER_ROW = 256;
 
-  // How many pages may exceed their budgets, before the whole search gives up.
-  private static final int PAGES_PER_FAILED_PAGE = 8;
-  private static final int EXTRA_FAILED_PAGE_COUNT = 8;
+  /** The budget of the incomplete page searches together, for each row of the history. */
+  private static final int INCOMPLETE_VISITS_PER_ROW = 16;
 
   private record PageEntry(List<SearchPass> passes, Result result, SearchBudget budget) {}
 
@@ -187,7 +186,10 @@ public final class UncoveredCycleSearch {
   private void searchEachPage(Map<Integer, List<SearchPass>> queries, PageVersions versions) {
     entriesByPage.keySet().removeAll(queries.keySet());
     totalBudget = createTotalBudget();
-    entriesByPage.values().forEach(entry -> totalBudget.deductSearch(entry.budget()));
+    for (PageEntry entry : entriesByPage.values()) {
+      totalBudget.deductKeptSearch(entry.budget());
+      deductIfIncomplete(entry);
+    }
     List<Map.Entry<Integer, List<SearchPass>>> inputs = List.copyOf(queries.entrySet());
     List<PageEntry> entries =
         pool.mapInputs(
@@ -204,10 +206,18 @@ public final class UncoveredCycleSearch {
                           visitsPerPage,
                           budget,
                           versions);
-              return new PageEntry(query.getValue(), result, budget);
+              PageEntry entry = new PageEntry(query.getValue(), result, budget);
+              deductIfIncomplete(entry);
+              return entry;
             });
     for (int index = 0; index < inputs.size(); index++) {
       entriesByPage.put(inputs.get(index).getKey(), entries.get(index));
+    }
+  }
+
+  private void deductIfIncomplete(PageEntry entry) {
+    if (!entry.result().isComplete()) {
+      totalBudget.deductIncompleteSearch(entry.budget());
     }
   }
 
@@ -290,7 +300,7 @@ public final class UncoveredCycleSearch {
     long pageCount = graph.getPageCount();
     return new SearchBudget.Total(
         (EXTRA_GROUP_VISITS_PER_ROW + VISITS_PER_ROW * pageCount) * graph.getPageSize(),
-        EXTRA_FAILED_PAGE_COUNT + pageCount / PAGES_PER_FAILED_PAGE);
+        (EXTRA_GROUP_VISITS_PER_ROW + INCOMPLETE_VISITS_PER_ROW * pageCount) * graph.getPageSize());
   }
 
   /** The groups, if there are any, replace every page whose own search is incomplete. */
