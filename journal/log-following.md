@@ -24,4 +24,4 @@ A cursor stays before an unterminated line, so no partial line is stored. Such a
 
 Memory is one 64 KiB buffer. Cursors are synced every 5 s and at each rotation or match, not at each poll, so that they do not compete with the database's own syncs. A restarted agent reads at most those 5 s again.
 
-A line that is written and truncated between two polls, 100 ms apart, without a copy beside the log, is missed without notice.
+A line that is written and truncated between two polls, 500 ms apart, without a copy beside the log, is missed without notice.
