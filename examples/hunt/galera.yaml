@@ -1,7 +1,7 @@
 # yaml-language-server: $schema=../../docs/test-file.schema.json
 # Galera with causal reads and InnoDB's snapshot isolation, checked as snapshot isolation.
 # Install it with: bin/install-database mariadb-10.11
-duration: 2m
+duration: 4m
 consistency-models: [snapshot-isolation]
 
 database:
@@ -18,7 +18,7 @@ recording:
   keep-runs: 3
 
 faults:
-  interval: 8s
+  interval: 15s # A fault is skipped while a restarted node is still joining.
   duration: 4s
   random: # Galera can need a manual bootstrap after faults of several nodes.
     - {kind: crash, target: one}

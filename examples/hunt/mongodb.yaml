@@ -1,7 +1,7 @@
 # yaml-language-server: $schema=../../docs/test-file.schema.json
 # A replica set and a sharded cluster, with the concerns that MongoDB documents as snapshot isolation.
 # Install it with: bin/install-database mongodb-8.0
-duration: 2m
+duration: 4m
 consistency-models: [snapshot-isolation]
 
 database:
@@ -18,7 +18,7 @@ recording:
   keep-runs: 3
 
 faults:
-  interval: 5s
+  interval: 12s # A fault is skipped while restarted nodes are still recovering.
   duration: 5s
   random: [crash, restart, pause, partition, step-down, clock-offset]
 

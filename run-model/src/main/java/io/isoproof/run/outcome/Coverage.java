@@ -200,8 +200,13 @@ public record Coverage(
     return ineffectiveKinds.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "No planned %s fault took effect while workers ran%s"
-                .formatted(String.join(" or ", ineffectiveKinds), advice));
+            "No planned %s fault took effect while workers ran%s%s"
+                .formatted(
+                    String.join(" or ", ineffectiveKinds),
+                    advice,
+                    skippedFaultCount == 0
+                        ? ""
+                        : " If it was skipped, raise faults.interval or duration."));
   }
 
   public String formatSummary() {

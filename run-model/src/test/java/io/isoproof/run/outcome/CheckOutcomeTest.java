@@ -496,6 +496,7 @@ class CheckOutcomeTest {
     verifyOutcome(run, 2, "No planned partition fault took effect");
     run.isSkipped = run.takesEffect.negate();
     verifyOutcome(run, 2, "No planned partition fault took effect");
+    verifyOutcome(run, 2, "If it was skipped, raise faults.interval or duration.");
   }
 
   @Test
