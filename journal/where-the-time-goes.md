@@ -164,6 +164,6 @@ In the last run a worker's cycle took 13.4 ms on average, outages included. The 
 
 **The store's replication stands in the way.** The leader's machine was 73% busy, with 42% in the kernel and the tunnel, and the rate followed the leader's host, from 19,000 to 44,000. With CUBIC instead of BBR, replication still took 7.9 to 10.5 ms.
 
-## Two cells of the default size
+## A machine's loss in a night's sweep
 
-The question: with the reference client's batching and the checker's changes, do two eighths of `examples/cells.yaml` hold their 255,000 a second, and what does the loss of 5% of the machines cost?
+The question: how long does a fleet's night take to its verdict if the leader's machine is destroyed during the sweep? Only the simulator has shown that, and one machine cannot lose a machine.
