@@ -8,9 +8,6 @@ database:
   plugin: postgresql
   nodes: 1
 
-workload:
-  rate: 2000
-
 faults: none
 
 matrix:
