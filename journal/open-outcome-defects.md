@@ -11,6 +11,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs.
 - A volume's file that another program first opens between the final stop and the run's end is printed as stuck, but is not in the outcome.
 - An `upgrade` step whose request dies with its agent is not repeated. `versions` shows that.
 - A live count of cycles can fall for a moment [during the final check](live-throughput.md). The result has the exact count.
+- `saturated: database` only means that a node's machine is 95% busy, also if other programs load it.
 - A damaged `run.json` gives an error without the file's name.
 - An `upgrade` step that starts within milliseconds of a crash of its node gets no clean stop.
 - With `faults.concurrency`, a short run can be `unknown` because of skipped faults.

@@ -102,8 +102,9 @@ Each row is one run of `examples/nightly.yaml --rate 0 --workers 1600` on a 32-c
 |---|---|---|---|---|---|---|---|
 | c4c2451a, stopped at 140 million, with 8.0 million keys | 115,000 | 8.3 | 2.6 | 4.3 | 0.9 | 0.5 | 12; 11 |
 | 3eff4032, 361 million, with 20.9 million keys | 263,000 | **9.3** | 2.7 | 5.4 | 0.6 | 0.6 | 16; 14 |
+| The same with `standard` alone, 362 million, with 14.0 million keys | 281,000 | **7.0** | 2.4 | 3.6 | 0.5 | 0.4 | 19; 19 |
 
-| Phase of the whole night | Took, s | Limit, s, and how it is counted | Computing | Kernel | Disk | Stolen | Idle | Waiting for |
+| Phase of the second row | Took, s | Limit, s, and how it is counted | Computing | Kernel | Disk | Stolen | Idle | Waiting for |
 |---|---|---|---|---|---|---|---|---|
 | Heal and settle | 2.7 | 2.4: `timeouts.settle` and the probe | 7% | 1% | 1% | 2% | 89% | The timer |
 | Sweep | 5.4 | 1.7: the nodes' own 54 CPU s on 32 cores | 56% | 13% | 0% | 10% | 21% | CPU: 55 s in the workers and 54 s in the nodes |
