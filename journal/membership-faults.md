@@ -28,7 +28,7 @@ Ratis changes its configuration by joint consensus, but its defaults conflict wi
 
 | Ratis | Consequence | Change |
 |---|---|---|
-| Closes a removed node | It cannot be added again, because that needs its acknowledgement, and rebooted members wait for its status | Vote replies no longer ask for the shutdown. The remaining case exits with a code that the plugin declares normal |
+| Closes a removed node | It cannot be added again, because that needs its acknowledgement, and rebooted members wait for its status | Vote replies no longer ask for the shutdown. A node pauses its elections while its latest configuration lacks it. Without that, 2 of about 30 tests under load lost the removed node, with exit code 1 after a joint configuration, or the rejoining one after an older checkpoint. Pausing only after a checkpoint's installation was too late. Any remaining case exits with a code that the plugin declares normal |
 | A node that restarts with its removal in its log never runs for election | If it has the longest log after a power loss of all, the others wait for it forever | The leader sends a leaving node nothing, and a joining node reports no log |
 | A majority of fewer members need not intersect a majority of all nodes | A rebooted node could miss the latest leader | A status counts toward that majority only while all nodes are members |
 | Accepts an unchanged configuration without a majority | A deposed leader would confirm a join | An empty entry follows each request |

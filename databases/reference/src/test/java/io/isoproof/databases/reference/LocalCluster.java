@@ -40,12 +40,13 @@ final class LocalCluster implements AutoCloseable {
 
   LocalCluster(Path directory, int nodeCount, Map<String, String> options) {
     this.directory = directory;
-    // A random loopback subnet keeps concurrent builds apart.
+    // A random loopback subnet keeps concurrent builds apart. Other tests bind every address, but
+    // only below port 32,500.
     SplittableRandom random = new SplittableRandom();
     String subnet = "127.%d.%d.".formatted(random.nextInt(1, 255), random.nextInt(256));
     List<Node> nodes =
         IntStream.range(0, nodeCount)
-            .mapToObj(index -> new Node(index, "n" + (index + 1), subnet + (index + 1), 17_400))
+            .mapToObj(index -> new Node(index, "n" + (index + 1), subnet + (index + 1), 32_600))
             .toList();
     cluster = new Cluster(RUN_ID, nodes, addRunSecret(options));
     database = plugin.openDatabase(cluster);

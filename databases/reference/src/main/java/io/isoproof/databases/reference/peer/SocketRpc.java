@@ -17,7 +17,10 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
@@ -27,6 +30,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.NetUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,9 @@ final class SocketRpc implements RaftServerRpc {
   private final RecoveryGuard guard;
   private final RaftGroup allNodes;
   private volatile @Nullable PeerListener listener;
+
+  /** Guarded by this monitor. */
+  private boolean electionsPaused;
 
   SocketRpc(
       RaftServer server,
@@ -220,6 +227,7 @@ final class SocketRpc implements RaftServerRpc {
       throws IOException {
     guard.checkLeaderTerm(request.getLeaderTerm());
     AppendEntriesReplyProto reply = server.appendEntries(request);
+    pauseElectionsUnlessMember();
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
         && request.getEntriesCount() > 0) {
       guard
@@ -232,7 +240,38 @@ final class SocketRpc implements RaftServerRpc {
   private synchronized MessageLite serveInstallation(InstallSnapshotRequestProto request)
       throws IOException {
     guard.checkLeaderTerm(request.getLeaderTerm());
-    return server.installSnapshot(request);
+    // Unlike an append, this changes the configuration while the election timer runs.
+    setElectionsPaused(true);
+    try {
+      return server.installSnapshot(request);
+    } finally {
+      pauseElectionsUnlessMember();
+    }
+  }
+
+  /**
+   * Ratis closes a candidate that is not in its own latest configuration. A leaving or joining node
+   * must instead keep answering votes and status requests.
+   */
+  private synchronized void pauseElectionsUnlessMember() throws IOException {
+    setElectionsPaused(
+        getDivision().getRaftConf().getCurrentPeers().stream()
+            .noneMatch(peer -> peer.getId().equals(server.getId())));
+  }
+
+  /** A node that has started as no member is not running yet, and has no election timer. */
+  private synchronized void setElectionsPaused(boolean paused) throws IOException {
+    if (paused != electionsPaused
+        && getDivision().getInfo().getLifeCycleState() == LifeCycle.State.RUNNING) {
+      ClientId client = ClientId.randomId();
+      RaftGroupId group = allNodes.getGroupId();
+      var _ =
+          server.leaderElectionManagement(
+              paused
+                  ? LeaderElectionManagementRequest.newPause(client, server.getId(), group, 0)
+                  : LeaderElectionManagementRequest.newResume(client, server.getId(), group, 0));
+      electionsPaused = paused;
+    }
   }
 
   private synchronized MessageLite serveVote(RequestVoteRequestProto request) throws IOException {

@@ -55,7 +55,8 @@ public final class Membership {
 
   /** Returns whether the latest configuration in this node's log lacks the node. */
   public boolean isRemoved() {
-    return division.getRaftConf().getPeer(division.getId()) == null;
+    return division.getRaftConf().getCurrentPeers().stream()
+        .noneMatch(peer -> peer.getId().equals(division.getId()));
   }
 
   private List<RaftPeer> listOtherMembers(Node node) {
