@@ -168,3 +168,13 @@ In the last run a worker's cycle took 13.4 ms on average, outages included. The 
 ## A machine's loss in a night's sweep
 
 The question: how long does a fleet's night take to its verdict if the leader's machine is destroyed during the sweep? Only the simulator has shown that, and one machine cannot lose a machine.
+
+One run of b3b4d2c7 on the 21 VMs of the first nights: 358.9 million transactions at 165,000 a second, with 19.7 million keys. The machine was destroyed 6 s after the workload, which turned out to be 1 s before the sweep began.
+
+| Phase | Took, s | Waiting for |
+|---|---|---|
+| Heal and settle | 6.6 | Probably the readers' start, which may take 6 s: the digests were ready after 2 s |
+| Sweep | 16.3 | The other eight nodes were read within 14 s. Then the confirmation of the loss, 17 s after it |
+| Rereads, stop and seal | 0.9 | |
+| Final check | 4.1 | The checker's core. It took 1.5 s at e767c761; the run now also stores timelines for `explain`. Not profiled |
+| **Total** | **28.0** | |
