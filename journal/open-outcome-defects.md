@@ -12,6 +12,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs.
 - An `upgrade` step whose request dies with its agent is not repeated. `versions` shows that.
 - A live count of cycles can fall for a moment [during the final check](live-throughput.md). The result has the exact count.
 - `saturated: database` only means that a node's machine is 95% busy, also if other programs load it.
+- `UpgradeTest`, which kills the agent and the coordinator during a step, failed in 1 of 3 runs of CI: a node had the versions 7.0, 8.0 and 8.0. The run exited with 0. The cause is unknown; the agent's crash may have repeated a start.
 - A damaged `run.json` gives an error without the file's name.
 - An `upgrade` step that starts within milliseconds of a crash of its node gets no clean stop.
 - With `faults.concurrency`, a short run can be `unknown` because of skipped faults.
