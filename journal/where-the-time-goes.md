@@ -178,3 +178,7 @@ One run of b3b4d2c7 on the 21 VMs of the first nights: 358.9 million transaction
 | Rereads, stop and seal | 0.9 | |
 | Final check | 4.1 | The checker's core. It took 1.5 s at e767c761; the run now also stores timelines for `explain`. Not profiled |
 | **Total** | **28.0** | |
+
+## A quarter of the million
+
+The question: with the later changes to the workers and the checker, do two of the eight cells of `examples/cells.yaml` hold their 255,000 a second on 124 one-core machines, and how much of the nodes' cost depends on the cluster's size? The answer decides whether 500 machines are worth a run. It also rehearses the independent count and the loss of the root.
