@@ -182,3 +182,23 @@ One run of b3b4d2c7 on the 21 VMs of the first nights: 358.9 million transaction
 ## A quarter of the million
 
 The question: with the later changes to the workers and the checker, do two of the eight cells of `examples/cells.yaml` hold their 255,000 a second on 124 one-core machines, and how much of the nodes' cost depends on the cluster's size? The answer decides whether 500 machines are worth a run. It also rehearses the independent count and the loss of the root.
+
+One run each of a1447458, for 150 s with 25,500 workers, the default faults, and `lost-update` at 1e-5 in one cluster, which was the only invalid one. The second run has the `witness` plugin, which then lacked queries and pauses. After 105 s it lost six machines: the root, a cell's coordinator, a recorder and three with nodes and workers.
+
+| Run | Rate: mean; once warm | Cell | Verdict, s | Heal | Settle | Sweep | Rereads | Stop and seal | Final check |
+|---|---|---|---|---|---|---|---|---|---|
+| 42 clusters of nine | 189,000; 205,000 | 1 | 33.9 | 3.3 | 2.3 | 8.8 | 7.5 | 1.4 | 10.6 |
+| | | 2 | 46.3 | 8.1 | 3.4 | 3.3 | 20.8 | 1.6 | 9.3 |
+| 76 clusters of five | 200,000; 215,000 | 1 | 68.9 | 15.1 | 2.3 | 4.2 | 29.4 | 1.8 | 16.1 |
+| | | 2 | 36.5 | 9.5 | 3.8 | 5.1 | 3.7 | 1.3 | 13.2 |
+
+| Machines, in the first run | Phase | Computing | Kernel | Disk | Stolen | Idle: mean; the busiest tenth |
+|---|---|---|---|---|---|---|
+| 102 with nodes and workers | Workload | 46% | 25% | 1% | 8% | 20%; 6% |
+| 10 recorders | Workload | 36% | 29% | 2% | 12% | 22%; 4% |
+| 4 checkers | Workload | 40% | 9% | 0% | 5% | 46%; 30% |
+| 4 checkers | Sweep | 82% | 13% | 0% | 5% | 1%; 0% |
+
+- The nodes used 41 cores, the workers 7.8, the tunnel 7.1, the agents 4.2 and the monitors 1.3. **Wrong guess:** that replication to eight followers was the nodes' cost. With five nodes in a cluster they still used 38 cores. The default faults restart a JVM in each cluster about every 10 s, and such a fault stayed open for 10 to 12 s.
+- The checker's core was again the limit of the verdict, in the rereads and the final check.
+- The independent count passed in both cells: none of 30 million witnessed calls was lost or altered.
