@@ -16,7 +16,7 @@ bin/benchmark check --transactions 360m --cold --repeats 1 --check-options '--me
 | Its CPU time | 227 s (220 to 230) | 252 s (246 to 266) |
 | Its peak memory | 4,840 MiB (4,748 to 4,969) | 5,286 MiB (5,253 to 5,350) |
 
-The sweep of every node accounts for the later verdict, and its cost [grows with the keys](../docs/performance.md#the-sweep-of-every-node). No full night was run.
+The sweep of every node accounts for the later verdict, and its cost [grows with the keys](../docs/performance.md#the-final-sweep). No full night was run.
 
 Most of the check's increase came from `3ad2a43c`, [since which](bugs/returning-recorder-erases-real-time-order.md) opening a history reads all its clock samples, also for a check without real-time order. With one thread for that, the check took 17.1 s (16.1 to 17.2) at `dadf5a12`. The samples are now decoded in parallel by block, and indexed in parallel by stream. Saving the batch order of segments had about 1% of a profile's samples.
 

@@ -1,6 +1,6 @@
 # A second verifier, from the format's page
 
-The checker and `isoproof verify` could share a misreading of the definitions, and the page could omit what both assume. So `tools/verify_proof.py` was written from `docs/proof-format.md` before any Java source was read. It accepted the checker's 27 proofs on its first run.
+The checker and `isoproof verify` could share a misreading of the definitions, and the page could omit what both assume. So `tools/verify_proof.py` was written from `docs/internals/proof-format.md` before any Java source was read. It accepted the checker's 27 proofs on its first run.
 
 The page left four points to inference, and now states them: which reads can witness which derived edge; that minimality compares classes, not suffixes; what makes a witness unused; and that direct anomalies ignore appends to other keys.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Usage: verify_proof.py PROOF.json...
 
-Verifies proofs by the rules of docs/proof-format.md, independently of Isoproof's code. Requires Python 3.10.
+Verifies proofs by the rules of docs/internals/proof-format.md, independently of Isoproof's code. Requires Python 3.10.
 Exits with 0 if every proof holds, and with 1 otherwise."""
 
 import hashlib

@@ -10,6 +10,6 @@
 
 So the comment in `RelayFailureTest` is right about the listing, and that test's low `bug-probability` hides no wrong verdict. The run in `test-reliability.md` had another cause.
 
-**Change.** `docs/checker.md` said that ranks affect only the choice of examples. They can also affect which types are listed.
+**Change.** `docs/internals/checker.md` said that ranks affect only the choice of examples. They can also affect which types are listed.
 
 **Test.** `CycleAnomalyTest.manyProcessCyclesDoNotHideARealtimeCycleThatDecidesAVerdict` and `InvarianceTest.verdictsDoNotDependOnRanks`.

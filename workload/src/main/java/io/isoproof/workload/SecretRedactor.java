@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * Removes secrets from text, also where JSON, XML, SQL, a shell, a string literal or a URL has
  * escaped their characters. Each line of a secret counts as a secret, because logs are redacted
  * line by line. Immutable.
+ *
+ * <p>Secrets that are recognized in local options are redacted too: the password of a URL, or the
+ * value of a parameter whose name ends in {@code password}, {@code secret}, {@code api-key} or the
+ * like. Other encodings, such as Base64, are not recognized.
  */
 public final class SecretRedactor {
   private static final String ESCAPED_CHARACTER =

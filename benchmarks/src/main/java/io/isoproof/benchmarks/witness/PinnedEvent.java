@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * A call or a result of a read-only transaction on a pinned client, for which the history may have
- * a digest instead. The hash follows docs/history-format.md.
+ * a digest instead. The hash follows docs/internals/history-format.md.
  *
  * @param high the sum of the hashes of the lists that were read, or 0 unless this is an ok result
  * @param low the other half of that sum

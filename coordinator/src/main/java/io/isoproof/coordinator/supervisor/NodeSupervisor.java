@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts the managed database nodes, restarts those that exit, and tells their agents when they are
  * ready. Owned by the event loop.
+ *
+ * <p>The final stop precedes the seal, so that {@code node-exits} and {@code log-patterns} judge
+ * it. The verdict waits for it for at most the plugin's stop timeout, {@code timeouts.agent} and 15
+ * s. Before it, a node that is starting after an interruption gets {@code timeouts.recovery} to
+ * become ready. With both checks off, it follows the verdict.
  */
 public final class NodeSupervisor {
   private final RunContext context;

@@ -41,6 +41,57 @@ import org.jspecify.annotations.Nullable;
  * <p>The recorders' first start needs all of them. Without a spare, the missing one becomes a
  * <i>guest</i> on the agent of another. A guest runs only while the others have no active majority,
  * so that a majority of recorders still means a majority of machines.
+ *
+ * <p>A recorder has failed if neither it nor its agent answers, if it cannot start, if its disk is
+ * full while a majority has space, or if it does not serve.
+ *
+ * <p>When it does not serve: For 3 × {@code timeouts.agent}, its process has run unpaused and the
+ * others have answered, but it has not, or only for under 2 s in each incarnation. The first such
+ * reply restarts this time, once. A hung or failing disk does that. Without a spare it is
+ * restarted.
+ *
+ * <p>When a move takes effect: The coordinator sends it once to the other recorders, and adopts it
+ * only from their reply. So a coordinator that is cut off keeps no move for later. At the first
+ * start, if no other recorder answers, it adopts the move at once.
+ *
+ * <p>At the first start: Nothing is recorded yet, so no disk is needed. But each side of a
+ * partition could start a history of its own. So with a standby, in a cell or after a takeover, a
+ * coordinator moves a recorder only while the recorder or the agent answers on a majority of the
+ * recorders' planned machines. A successor also needs two agents that serve the run without an
+ * epoch.
+ *
+ * <p>When it is refused: After the first record, unless a majority of the others answers with
+ * complete disks. A restarted recorder's disk does not count while it and its reachable peers lack
+ * a batch that is known to be recorded. A lost majority is awaited, because only its disks can
+ * prove the history whole.
+ *
+ * <p>When it is delayed: While no majority of the others has a <i>verified</i> disk: that of an
+ * active recorder, or one that reaches its watermark. Any other may be old, so the failed recorder
+ * may have the only copy of some batches. The delay ends once that recorder has been in no active
+ * majority for {@code timeouts.recorder-majority} − 2 × {@code timeouts.agent}, 150 s by default.
+ * Nothing is recorded meanwhile.
+ *
+ * <p>After that delay: It moves if another recorder has the seal, or a majority of the others holds
+ * every recorded batch. Only a coordinator with an epoch knows those, and only if all agents with
+ * the role {@code worker} report, and no worker process has been killed, or has exited during a
+ * task, since a few seconds before the majority was last active.
+ *
+ * <p>If the coordinator was suspended: That time does not count as a recorder's failure, and
+ * statuses requested 6 s ago or more cause no replacement.
+ *
+ * <p>If a peer loses its disk before the replacement has votes: The replacement reports {@code
+ * MAJORITY_LOST}. The coordinator then starts the recorder on its first machine too, and waits up
+ * to {@code timeouts.recorder-majority}. That process only offers its disk, which counts as the
+ * replacement's if peers that have stayed active know of no other start since. So this fails after
+ * a reboot of that machine, a second move, a restart of the replacement or a takeover.
+ *
+ * <p>How a successor finds it: From its run directory, the agents and the recorders, which store
+ * where their peers' replacements have started. It replaces recorders even before it can read the
+ * log, and logs that afterwards.
+ *
+ * <p>If two coordinators replace at once: For one recorder, the greater epoch wins, and then the
+ * greater address. If together they replace a majority, which needs a move that only recorders cut
+ * off from the other coordinator know, the replacements need the replaced disks in the same way.
  */
 final class RecorderReplacer {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);

@@ -1,5 +1,5 @@
 /**
- * The whole-run simulator. docs/architecture.md has its commands.
+ * The whole-run simulator. docs/internals/architecture.md has its commands.
  *
  * <p>A seed chooses a fleet, a test file, a plugin, and one to three clusters. Each cluster may
  * lag, recover slowly or have a {@code DatabaseDefect}. A {@code ScheduleVariation} adds other

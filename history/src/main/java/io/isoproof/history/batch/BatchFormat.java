@@ -3,7 +3,10 @@ package io.isoproof.history.batch;
 import io.isoproof.history.HistoryFormatException;
 import io.isoproof.history.codec.ByteReader;
 
-/** The limits and header fields of the payload format, which docs/history-format.md specifies. */
+/**
+ * The limits and header fields of the payload format, which docs/internals/history-format.md
+ * specifies.
+ */
 final class BatchFormat {
   static final int VERSION = 2;
 

@@ -1,4 +1,4 @@
-/** The proof file format, specified in docs/proof-format.md. */
+/** The proof file format, specified in docs/internals/proof-format.md. */
 @NullMarked
 package io.isoproof.proof.json;
 

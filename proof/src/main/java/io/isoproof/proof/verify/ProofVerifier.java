@@ -7,7 +7,7 @@ import io.isoproof.proof.Claim;
 import io.isoproof.proof.InvalidProofException;
 import io.isoproof.proof.Proof;
 
-/** Checks a proof without its history, by the rules in docs/proof-format.md. */
+/** Checks a proof without its history, by the rules in docs/internals/proof-format.md. */
 public final class ProofVerifier {
   private ProofVerifier() {}
 

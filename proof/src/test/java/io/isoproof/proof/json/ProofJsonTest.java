@@ -64,7 +64,8 @@ class ProofJsonTest {
   @Test
   void acceptsTheExampleInTheSpecification() throws IOException {
     String page =
-        Files.readString(Path.of(System.getProperty("isoproof.home"), "docs", "proof-format.md"));
+        Files.readString(
+            Path.of(System.getProperty("isoproof.home"), "docs/internals/proof-format.md"));
 
     Proof proof = ProofJson.parseProof(page.split("```(json)?", -1)[3].getBytes(UTF_8));
 
@@ -75,7 +76,7 @@ class ProofJsonTest {
   void computesTheDigestOfTheSpecifiedCanonicalForm() {
     ObjectNode document = DOCUMENT.objectNode().put("b", "\u001f\n\"\\/\u007fé😀").put("a", -1);
 
-    // Computed with the Python expression in docs/proof-format.md.
+    // Computed with the Python expression in docs/internals/proof-format.md.
     assertThat(ProofJson.computeDigest(document))
         .isEqualTo("47e4a7362dd7c1e8e59a38e004b1ff4bd7f8a23c580b73765822543513b6b142");
   }

@@ -15,6 +15,18 @@ import java.util.TreeMap;
 /**
  * How much of its plan one cluster, or the whole run, was tested with.
  *
+ * <p>A run that you end with Ctrl-C, SIGTERM, {@code isoproof stop} or {@code fail-fast} is judged
+ * on the time that it ran. One that the harness or SIGHUP ends, or that {@code heal} finishes, is
+ * judged on its whole plan.
+ *
+ * <p>A fault took effect while workers ran if an agent confirmed it during the workload, a worker
+ * process was running at that time, and transactions ended shortly before, during or after it.
+ *
+ * <p>A fault is skipped while a cluster recovers from the previous one. It then leaves the plan,
+ * but a run still needs one fault of its kind. If the recovery has taken longer than {@code
+ * timeouts.heal} plus twice {@code timeouts.recovery}, it counts as a fault without effect instead.
+ * A stuck fault explains all skips, so that such a run is {@code stuck-fault}.
+ *
  * @param committingWindowCount the windows in which appends and reads committed
  * @param plannedFaultCount the planned faults of database nodes, without the skipped ones
  * @param effectiveFaultCount those that took effect while workers ran

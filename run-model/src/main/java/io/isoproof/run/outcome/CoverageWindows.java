@@ -13,6 +13,13 @@ import java.util.Objects;
  * Splits a plan into windows that each have the same amount of eligible time. Time under a fault is
  * excluded, so that a database may be unavailable during every fault, but only up to half of the
  * run (journal/run-coverage.md).
+ *
+ * <p>All windows have the same remaining time, at least 4 s. With faults, a window spans about
+ * three of them, but at most a quarter of the run and about {@code timeouts.recovery}. A run that
+ * is too short for two windows is judged on its second half, or on all of it under 4 s.
+ *
+ * <p>A fault that had no effect or cannot stop commits, such as one of a checker, excludes no time,
+ * and neither does a network fault after its lease.
  */
 final class CoverageWindows {
   static final long MIN_ELIGIBLE_MILLIS = 4_000;

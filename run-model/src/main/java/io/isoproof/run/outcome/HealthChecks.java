@@ -8,7 +8,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Evaluates the checks under {@code health} in a test file. */
+/**
+ * Evaluates the checks under {@code health} in a test file.
+ *
+ * <p>An outage counts only the time in which a worker process of the cluster could run
+ * transactions. That leaves out the time in which the process is dead, paused or unable to record,
+ * so such a failure during an outage shortens it, and so does an overloaded worker machine. It also
+ * leaves out the start of the driver or of the first client program, up to twice the shortest such
+ * start of the run. Connecting counts, and so does the restart of a failed client program.
+ */
 final class HealthChecks {
   private HealthChecks() {}
 

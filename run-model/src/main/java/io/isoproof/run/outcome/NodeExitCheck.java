@@ -11,7 +11,14 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The health check {@code node-exits}. */
+/**
+ * The health check {@code node-exits}.
+ *
+ * <p>It also fails for a node that is restarted after an unplanned interruption, and is not ready
+ * within {@code timeouts.recovery} at the final stop, although a majority of its cluster runs. A
+ * node that loses its monitor, or is restarted and then no longer owns its port as declared, is not
+ * checked.
+ */
 final class NodeExitCheck {
   private static final String NAME = "node-exits";
 

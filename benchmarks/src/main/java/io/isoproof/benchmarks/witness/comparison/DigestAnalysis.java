@@ -151,7 +151,10 @@ final class DigestAnalysis {
     return 0;
   }
 
-  /** Returns the first key of the range of {@code key}, as docs/history-format.md defines it. */
+  /**
+   * Returns the first key of the range of {@code key}, as docs/internals/history-format.md defines
+   * it.
+   */
   private static long computeRangeKey(long key) {
     long relativeKey = key % (1L << 40);
     if (relativeKey >= 600_000_000_000L && relativeKey < 960L << 30) {

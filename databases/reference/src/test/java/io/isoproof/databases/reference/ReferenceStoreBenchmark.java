@@ -22,8 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Measures the store without the harness. Surefire runs it only by name; docs/reference-store.md
- * has the commands. System properties: {@code nodes}, {@code seconds} and {@code keys}.
+ * Measures the store without the harness. Surefire runs it only by name, as in {@code bin/mvn -q
+ * -pl databases/reference -am test -Dtest='ReferenceStoreBenchmark#measureThroughput' -Dnodes=9}.
+ * System properties: {@code nodes}, {@code seconds} and {@code keys}.
  */
 class ReferenceStoreBenchmark {
   private static final int WORKER_COUNT = 400;
