@@ -45,6 +45,8 @@ class TestFileSchemaTest {
                 "/$defs/scheduledFault", FaultsParser.listScheduledFaultKeys(FaultTypes.BUILT_IN)),
             Map.entry("/$defs/commandFault", FaultCatalog.COMMAND_FAULT_KEYS),
             Map.entry("/$defs/secret", DatabaseParser.SECRET_KEYS),
+            Map.entry("/$defs/clockFault", ClockFaultsParser.KEYS),
+            Map.entry("/properties/known-anomalies/items", KnownAnomalyParser.KEYS),
             Map.entry("/properties/health", HealthSection.KEYS))
         .forEach(
             (pointer, keys) -> {
