@@ -1,14 +1,15 @@
 # yaml-language-server: $schema=../../docs/test-file.schema.json
-# A MySQL 8.4 server that you start, so without faults. It needs the database and the user
-# isoproof, whose password is in MYSQL_PASSWORD. REPEATABLE READ is left out, because MySQL's manual
-# says that its writes see newer rows than its reads.
+# One MySQL server with its default durability. Each level is checked as its own model.
+# REPEATABLE READ is left out, because MySQL's manual says that its writes see newer rows than its reads.
+# Install it with: bin/install-database mysql-8.4
 duration: 2m
 
 database:
   plugin: mariadb
-  attach: 127.0.0.1:3306
+  nodes: 1
   options:
-    password: {env: MYSQL_PASSWORD}
+    server: mysql
+    version: "8.4"
     connection-parameters: allowPublicKeyRetrieval=true
 
 workload:
@@ -16,6 +17,10 @@ workload:
 
 recording:
   keep-runs: 3
+
+faults:
+  interval: 10s
+  random: [crash, restart, pause]
 
 matrix:
   database.options.isolation: [read-committed, serializable]

@@ -161,7 +161,6 @@ class CampaignCommandTest {
             IsoproofProcess.HOME.resolve("examples/postgresql-matrix.yaml"));
     DurableFiles.listDirectory(IsoproofProcess.HOME.resolve("examples/hunt"))
         .forEach(file -> builder.command().add(file.toString()));
-    builder.environment().put("MYSQL_PASSWORD", "unused");
 
     try (IsoproofProcess campaign = IsoproofProcess.startProcess(directory, builder)) {
       Result result = campaign.awaitResult();

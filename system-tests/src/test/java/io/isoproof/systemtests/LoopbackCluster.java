@@ -89,7 +89,8 @@ final class LoopbackCluster implements AutoCloseable {
 
   /** Starts {@code selectedNodes}. They get the next indexes of {@link #killNode}. */
   void startSelectedNodes(List<Node> selectedNodes) throws IOException {
-    InstalledDatabases.assumeInstalled(plugin.getName() + "-" + options.get("version"));
+    InstalledDatabases.assumeInstalled(
+        options.getOrDefault("server", plugin.getName()) + "-" + options.get("version"));
     NodeLauncher launcher = plugin.createLauncher(createCluster("test")).orElseThrow();
     for (Node node : selectedNodes) {
       startProcess(

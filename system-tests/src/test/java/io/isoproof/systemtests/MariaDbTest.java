@@ -10,7 +10,6 @@ import io.isoproof.api.ErrorOutcome;
 import io.isoproof.api.MicroOperation.Append;
 import io.isoproof.api.MicroOperation.Read;
 import io.isoproof.api.Node;
-import io.isoproof.api.NodeCommand;
 import io.isoproof.api.Transaction;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,28 +29,13 @@ class MariaDbTest {
 
   @Test
   void runOnMySqlIsValid() throws Exception {
-    Path installation = InstalledDatabases.assumeInstalled("mysql-8.4");
     try (var cluster = new LoopbackCluster("mariadb", 1, directory)) {
       Node node = cluster.getNode(0);
 
-      Files.writeString(
-          cluster.createDirectory(node).resolve("init.sql"),
-          """
-          CREATE DATABASE isoproof;
-          CREATE USER isoproof IDENTIFIED BY 'p4ssw0rd';
-          GRANT ALL ON isoproof.* TO isoproof;
-          """);
-      String script =
-          """
-          "$0" --no-defaults --datadir="$PWD/data" --initialize-insecure &&
-            exec "$0" --no-defaults --datadir="$PWD/data" --init-file="$PWD/init.sql" --mysqlx=OFF \
-              --socket=mysql.sock --bind-address=127.0.0.1 --port=%d
-          """
-              .formatted(node.port());
-      cluster.startProcess(
-          node,
-          new NodeCommand.Foreground(List.of("sh", "-c", script, installation + "/bin/mysqld")));
-      cluster.setOption("password", "p4ssw0rd");
+      cluster.setOption("server", "mysql");
+      cluster.setOption("version", "8.4");
+      cluster.setOption("password", "p4ss'w\\0rd");
+      cluster.startNodes();
       try (Database database = cluster.openDatabase("test")) {
         IsoproofProcess.waitUntil(
             "the login is refused for lack of the RSA key",

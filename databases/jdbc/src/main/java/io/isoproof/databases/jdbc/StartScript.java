@@ -15,20 +15,20 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Runs the resource {@code start-node.sh}, which initializes a node's data if necessary and then
- * executes the server. The password reaches it through the environment, never in an argument.
+ * Runs a resource such as {@code start-node.sh}, which initializes a node's data if necessary and
+ * then executes the server. The password reaches it through the environment, never in an argument.
  */
 public final class StartScript {
 
   private StartScript() {}
 
-  /** Returns the command that runs the script in the package of {@code launcher}. */
-  public static List<String> createCommand(NodeLauncher launcher, List<String> serverCommand)
-      throws IOException {
+  /** Returns the command that runs {@code scriptName} in the package of {@code launcher}. */
+  public static List<String> createCommand(
+      NodeLauncher launcher, String scriptName, List<String> serverCommand) throws IOException {
     try (InputStream script =
-        Objects.requireNonNull(launcher.getClass().getResourceAsStream("start-node.sh"))) {
+        Objects.requireNonNull(launcher.getClass().getResourceAsStream(scriptName))) {
       String text = new String(script.readAllBytes(), StandardCharsets.UTF_8);
-      return Stream.concat(Stream.of("bash", "-c", text, "start-node.sh"), serverCommand.stream())
+      return Stream.concat(Stream.of("bash", "-c", text, scriptName), serverCommand.stream())
           .toList();
     }
   }

@@ -5,7 +5,6 @@ import io.isoproof.api.Node;
 import io.isoproof.api.NodeCommand;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
-import io.isoproof.databases.common.CommonOptions;
 import io.isoproof.databases.common.Installation;
 import io.isoproof.databases.common.SecretFiles;
 import io.isoproof.databases.jdbc.StartScript;
@@ -25,7 +24,7 @@ import java.util.stream.Collectors;
 
 /** Starts a single server or the members of a Galera cluster. */
 record MariaDbLauncher(Cluster cluster, Installation installation) implements NodeLauncher {
-  private static final Pattern LOG_REDIRECTION = Pattern.compile("--log[_-]error(?![\\w-])");
+  private static final String PROGRAM = "sbin/mariadbd";
 
   private static final Pattern PROVIDER_ARGUMENT =
       Pattern.compile("--(?:loose[_-])?wsrep[_-]provider[_-]options=(.*)");
@@ -45,31 +44,19 @@ record MariaDbLauncher(Cluster cluster, Installation installation) implements No
 
   MariaDbLauncher {
     // Refuses invalid arguments before a node starts, and in a dry run.
-    var _ = CommonOptions.getServerArguments(cluster, LOG_REDIRECTION);
+    var _ = ServerCommand.getUserArguments(cluster);
   }
 
   @Override
   public void checkInstallation() throws IOException {
-    installation.checkUpgradeProgram("sbin/mariadbd");
+    installation.checkUpgradeProgram(PROGRAM);
   }
 
   @Override
   public NodeCommand prepareStart(Node node, Path directory, boolean firstStart)
       throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                installation.requireFile("sbin/mariadbd"),
-                "--no-defaults",
-                "--basedir=" + installation.directory(),
-                "--datadir=" + directory.toAbsolutePath().resolve("data"),
-                "--bind-address=" + node.host(),
-                "--port=" + node.port(),
-                "--socket=mariadb.sock", // Relative, because a socket's path has at most 107 bytes.
-                "--skip-name-resolve",
-                "--max-connections=1000"));
-    List<String> userArguments =
-        new ArrayList<>(CommonOptions.getServerArguments(cluster, LOG_REDIRECTION));
+    List<String> command = ServerCommand.createCommand(installation, PROGRAM, node, directory);
+    List<String> userArguments = new ArrayList<>(ServerCommand.getUserArguments(cluster));
     if (cluster.nodes().size() > 1) {
       SecretFiles.writeFile(
           directory.resolve("rsync.secrets"),
@@ -91,7 +78,7 @@ record MariaDbLauncher(Cluster cluster, Installation installation) implements No
       environment.put("JOIN_WAIT_SECONDS", Integer.toString(JOIN_WAIT_SECONDS * node.index()));
     }
     return new NodeCommand.Foreground(
-        StartScript.createCommand(this, command), environment, "TERM");
+        StartScript.createCommand(this, "start-node.sh", command), environment, "TERM");
   }
 
   /**

@@ -21,13 +21,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Tests MariaDB's InnoDB tables. Two or more nodes form a Galera cluster. */
+/** Tests the InnoDB tables of MariaDB or MySQL. Two or more MariaDB nodes form a Galera cluster. */
 public final class MariaDbPlugin implements DatabasePlugin {
   static final String NAME = "mariadb";
   static final String SNAPSHOT_ISOLATION = "innodb-snapshot-isolation";
   static final String SYNC_WAIT = "wsrep-sync-wait";
   static final String SERVER_DEFAULT = "default";
   static final String MULTI_PRIMARY = "multi-primary";
+  static final String SERVER = "server";
+  static final String MYSQL = "mysql";
   private static final String CONNECT_TO = "connect-to";
 
   /**
@@ -49,6 +51,8 @@ public final class MariaDbPlugin implements DatabasePlugin {
   public List<PluginOption> getOptions() {
     return CommonOptions.listOptions(
         "10.11",
+        PluginOption.ofChoice(
+            SERVER, "The server that a run starts. With mysql, also set version", NAME, MYSQL),
         SqlOptions.createIsolationOption(),
         SqlOptions.createReadLocksOption(),
         PluginOption.ofChoice(
@@ -167,7 +171,11 @@ public final class MariaDbPlugin implements DatabasePlugin {
 
   @Override
   public Optional<NodeLauncher> createLauncher(Cluster cluster) {
+    String server = cluster.options().getOrDefault(SERVER, NAME);
+    Installation installation = Installation.selectInstallation(server, cluster);
     return Optional.of(
-        new MariaDbLauncher(cluster, Installation.selectInstallation(NAME, cluster)));
+        server.equals(MYSQL)
+            ? new MySqlLauncher(cluster, installation)
+            : new MariaDbLauncher(cluster, installation));
   }
 }

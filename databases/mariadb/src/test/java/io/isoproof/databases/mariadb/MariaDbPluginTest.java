@@ -1,14 +1,32 @@
 package io.isoproof.databases.mariadb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Node;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MariaDbPluginTest {
+  @Test
+  void refusesToStartSeveralMySqlNodes() {
+    Cluster cluster =
+        new Cluster(
+            "test",
+            List.of(new Node(0, "n1", "127.0.0.1", 7000), new Node(1, "n2", "127.0.0.1", 7004)),
+            Map.of("server", "mysql", "version", "8.4"));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new MariaDbPlugin().createLauncher(cluster))
+        .withMessageContaining("only one node, not 2");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "repeatable-read, none, true",

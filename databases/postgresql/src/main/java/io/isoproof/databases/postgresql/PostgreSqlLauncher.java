@@ -68,7 +68,7 @@ record PostgreSqlLauncher(Cluster cluster, Installation installation) implements
     environment.put("PRIMARY_PORT", Integer.toString(primary.port()));
     environment.put("SLOT_NAME", "replica" + node.index());
     return new NodeCommand.Foreground(
-        StartScript.createCommand(this, command), environment, STOP_SIGNAL);
+        StartScript.createCommand(this, "start-node.sh", command), environment, STOP_SIGNAL);
   }
 
   @Override
