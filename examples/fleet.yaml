@@ -1,5 +1,5 @@
 # yaml-language-server: $schema=../docs/test-file.schema.json
-# A full night on separate machines. docs/deployment.md describes how to start their agents.
+# A full night on separate machines. docs/fleet.md describes how to start their agents.
 #   once:             isoproof credentials examples/credentials
 #   on coordinator-1: isoproof run examples/fleet.yaml
 #   on coordinator-2: isoproof run examples/fleet.yaml --standby 1

@@ -2,7 +2,7 @@
 
 **Problem.** 15 of 36 public Jepsen suites (model-labelled) change the membership, and 5 damage or wipe disks. Both faults break what a consensus protocol assumes. A wiped node forgets what it acknowledged, and can then elect a leader that lacks it, so a careless harness reports a loss that it caused itself.
 
-**Decision.** One further effect, `REMOVES_NODE`, and one further step for a kind, `FaultContext.wipeNode`. [The manual](../docs/membership-faults.md) has the behaviour. The options below were compared by reasoning, unless a result is given.
+**Decision.** One further effect, `REMOVES_NODE`, and one further step for a kind, `FaultContext.wipeNode`. [The manual](../docs/faults.md#membership) has the behaviour. The options below were compared by reasoning, unless a result is given.
 
 | Question | Rejected | Chosen |
 |---|---|---|

@@ -151,7 +151,7 @@ One unattended run on untuned kernels: `examples/fleet.yaml` with 800 workers an
 
 | Run | Transactions a second | To the verdict | Other figures | Commit |
 |---|---|---|---|---|
-| Six [clusters](../docs/clusters.md) of 9 nodes and 600 workers on 60 machines, for 150 s | **19,400** of 30,000, with the busiest node's machine 98% busy | 6.2 s | The workload starts after 35 s (target 60). Faults are applied at most 256 ms late (target 1 s) | `a49d916` |
+| Six [clusters](../docs/fleet.md#many-clusters) of 9 nodes and 600 workers on 60 machines, for 150 s | **19,400** of 30,000, with the busiest node's machine 98% busy | 6.2 s | The workload starts after 35 s (target 60). Faults are applied at most 256 ms late (target 1 s) | `a49d916` |
 
 ## Cold checks on one core, before key-ordered batches
 
@@ -204,8 +204,8 @@ One run each, with one-core machines unless the row says otherwise.
 
 | Run | Transactions a second | To the verdict | Other figures | Commit |
 |---|---|---|---|---|
-| 400 workers on 100 machines, through [relays](../docs/recording.md#relays), and three 8-core nodes, for about a minute, with [digests](../docs/workload.md#digests) | **23,000 to 27,000** of 50,000, limited by the database's latency of 14 to 17 ms | 6.6 s | Acknowledgements have a p50 of 15 to 18 ms and a p99 of **58 to 81 ms** (target 50). Recorder machines are **80 to 86%** busy (target 60) | `c68a9d8` |
-| Two [cells](../docs/clusters.md#cells) on 183 agents: 16 clusters of 9 nodes and 1,600 workers, for 3 minutes with the default faults | **70,700** of 80,000. The busiest node's machine is 95% busy | 17 s, with the root's collection | The workload starts after 57 to **60 s** (target under 60). 351 faults applied, and 118 skipped during a recovery. Median skew bound 9.3 ms | `c8d477a` |
+| 400 workers on 100 machines, through [relays](../docs/recording.md#relays), and three 8-core nodes, for about a minute, with [digests](../docs/workload.md#final-sweep) | **23,000 to 27,000** of 50,000, limited by the database's latency of 14 to 17 ms | 6.6 s | Acknowledgements have a p50 of 15 to 18 ms and a p99 of **58 to 81 ms** (target 50). Recorder machines are **80 to 86%** busy (target 60) | `c68a9d8` |
+| Two [cells](../docs/fleet.md#cells) on 183 agents: 16 clusters of 9 nodes and 1,600 workers, for 3 minutes with the default faults | **70,700** of 80,000. The busiest node's machine is 95% busy | 17 s, with the root's collection | The workload starts after 57 to **60 s** (target under 60). 351 faults applied, and 118 skipped during a recovery. Median skew bound 9.3 ms | `c8d477a` |
 | The same, and 9 machines are destroyed after about 80 s: the root's, a cell's coordinator's, a checker's, two recorders' and four nodes' | 66,900 | 16 s, with exit code 0 | 318 of 341 planned faults took effect, and 128 more were skipped. None was over 0.7 s late. No independent count | `e3e2ab4` |
 
 Cells have not been run on more machines than that. Packet handling grows with the number of worker processes, not of workers, so prefer few processes with many workers each.

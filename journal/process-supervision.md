@@ -10,7 +10,7 @@
 
 It did not converge. Four rounds of fixes left 21, 19, 13 and 20 known issues, because correct and broken set-ups leave the same evidence. Each fix moved errors between false passes and false failures.
 
-**Decision.** The user declares the main process, and the agent asserts at first readiness that it owns the port. Each start runs under a monitor, which calls `prctl(PR_SET_CHILD_SUBREAPER)` and writes what `waitpid` returns to a preallocated file. [The manual](../docs/faults.md#processes-and-stops) has the contract. Of the 30 start commands in `WrapperScriptTest`, 4 work as they are, and 26 are refused and work with the fix in the message. The price is that a working wrapper without `exec` now needs that fix.
+**Decision.** The user declares the main process, and the agent asserts at first readiness that it owns the port. Each start runs under a monitor, which calls `prctl(PR_SET_CHILD_SUBREAPER)` and writes what `waitpid` returns to a preallocated file. [The manual](../docs/tutorial.md#the-process-contract) has the contract. Of the 30 start commands in `WrapperScriptTest`, 4 work as they are, and 26 are refused and work with the fix in the message. The price is that a working wrapper without `exec` now needs that fix.
 
 ## Membership
 

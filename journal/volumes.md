@@ -2,7 +2,7 @@
 
 **Problem.** PostgreSQL with `fsync=off` passed any number of crashes, because SIGKILL keeps the page cache. A fault must discard unsynced writes, and the harness must never cause the loss that it reports.
 
-**Decision.** A node's directory is an ext4 image on a loop device, if the schedule needs that. [The manual](../docs/disk-faults.md) has the behaviour.
+**Decision.** A node's directory is an ext4 image on a loop device, if the schedule needs that. [The manual](../docs/faults.md#disk-faults) has the behaviour.
 
 ## The mechanism
 

@@ -12,4 +12,4 @@
 
 ## Runs of releases before 5c6cdd3
 
-`heal` of an unfinished local run of 052ded1 reports its nodes as lost (1 of 1), because those releases did not mark a node's directory as the run's. This is not changed. Such a run has no [marker](../../docs/workload.md#the-marker) either, so it would not be swept anyway. It is sealed and checked, and is `unknown` unless the history has an anomaly.
+`heal` of an unfinished local run of 052ded1 reports its nodes as lost (1 of 1), because those releases did not mark a node's directory as the run's. This is not changed. Such a run has no [marker](../../docs/workload.md#final-sweep) either, so it would not be swept anyway. It is sealed and checked, and is `unknown` unless the history has an anomaly.

@@ -26,7 +26,7 @@ public final class IndexTable {
 
   private IndexTable() {}
 
-  /** The table has the upper half of each lane of the workload's keys (docs/workload.md). */
+  /** The table has the upper half of each lane of the workload's keys. */
   public static boolean containsKey(long key) {
     long offset = key % KEYS_PER_CLUSTER;
     return offset >= FIRST_KEY && offset < END_KEY && offset % KEYS_PER_LANE >= KEYS_PER_LANE / 2;

@@ -26,8 +26,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An agent's local settings, which docs/deployment.md describes. Programs and commands come only
- * from here, never from a coordinator.
+ * An agent's local settings, which docs/commands.md describes. Programs and commands come only from
+ * here, never from a coordinator.
  *
  * @param scratchDirectory holds the live checker's scratch files, or null for the run directory
  * @param host the address to advertise, or null for that of the connection to the coordinator

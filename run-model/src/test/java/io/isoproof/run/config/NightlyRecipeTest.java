@@ -9,12 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
-/** Checks the GitHub Actions workflow of docs/deployment.md, whose steps run under bash -e. */
+/** Checks the GitHub Actions workflow of docs/campaigns.md, whose steps run under bash -e. */
 class NightlyRecipeTest {
   @Test
   void campaignKeepsItsDirectoryAndDecidesTheJob() throws IOException {
     String page =
-        Files.readString(Path.of(System.getProperty("isoproof.home"), "docs/deployment.md"));
+        Files.readString(Path.of(System.getProperty("isoproof.home"), "docs/campaigns.md"));
     int startIndex = page.indexOf("name: isolation");
     JsonNode workflow =
         new YAMLMapper().readTree(page.substring(startIndex, page.indexOf("```", startIndex)));

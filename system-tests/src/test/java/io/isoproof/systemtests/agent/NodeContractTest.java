@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The agent's part of the contract for a node's processes in docs/faults.md. */
+/** The agent's part of the contract for a node's processes in docs/tutorial.md. */
 @ExtendWith(EnvironmentExtension.class)
 @Requires(Prerequisite.PYTHON)
 class NodeContractTest {
