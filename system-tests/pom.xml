@@ -25,6 +25,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.commonmark</groupId>
+      <artifactId>commonmark-ext-heading-anchor</artifactId>
+      <version>0.28.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.isoproof</groupId>
       <artifactId>isoproof-test-support</artifactId>
     </dependency>
