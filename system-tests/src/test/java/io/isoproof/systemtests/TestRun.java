@@ -219,24 +219,41 @@ public final class TestRun implements AutoCloseable {
 
   /** Waits until the run has made up for the faults and commits that harness failures prevented. */
   public void awaitCoverage() throws Exception {
-    IsoproofProcess.waitUntil(
-        "the run covers most of its plan so far",
-        () -> {
-          awaitCommits();
-          // One more fault or window can become due before a stop takes effect.
-          return measureCoverage()
-              .filter(
-                  coverage ->
-                      (coverage.plannedFaultCount() + coverage.skippedFaultCount() == 0
-                              || (2 * coverage.effectiveFaultCount()
-                                      > coverage.plannedFaultCount() + 1
-                                  && 4 * coverage.effectiveFaultCount()
-                                      > coverage.plannedFaultCount()
-                                          + coverage.skippedFaultCount()))
-                          && !coverage.effectiveFaultCountByKind().containsValue(0L)
-                          && 2 * coverage.committingWindowCount() > coverage.windowCount() + 1)
-              .isPresent();
-        });
+    awaitCoverage(coverage -> hasEnoughFaults(coverage) && hasEnoughWindows(coverage));
+  }
+
+  /** As {@link #awaitCoverage()}, for a run whose last fault is healed, so that none can follow. */
+  public void awaitCommittingWindows() throws Exception {
+    awaitCoverage(TestRun::hasEnoughWindows);
+  }
+
+  private void awaitCoverage(Predicate<Coverage> condition) throws Exception {
+    AtomicReference<Optional<Coverage>> latest = new AtomicReference<>(Optional.empty());
+    try {
+      IsoproofProcess.waitUntil(
+          "the run covers most of its plan so far",
+          () -> {
+            awaitCommits();
+            latest.set(measureCoverage());
+            return latest.get().filter(condition).isPresent();
+          });
+    } catch (AssertionError e) {
+      throw new AssertionError(e.getMessage() + "\nLatest coverage: " + latest.get(), e);
+    }
+  }
+
+  /** One more fault can become due before a stop takes effect. */
+  private static boolean hasEnoughFaults(Coverage coverage) {
+    long scheduledCount = coverage.plannedFaultCount() + coverage.skippedFaultCount();
+    return (scheduledCount == 0
+            || (2 * coverage.effectiveFaultCount() > coverage.plannedFaultCount() + 1
+                && 4 * coverage.effectiveFaultCount() > scheduledCount))
+        && !coverage.effectiveFaultCountByKind().containsValue(0L);
+  }
+
+  /** One more window can become due before a stop takes effect. */
+  private static boolean hasEnoughWindows(Coverage coverage) {
+    return 2 * coverage.committingWindowCount() > coverage.windowCount() + 1;
   }
 
   /**

@@ -8,6 +8,7 @@ import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.ScheduleFormatter;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.config.TestFileParser;
+import io.isoproof.run.log.FaultRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,9 +136,12 @@ class UpgradeTest {
       TestRun.sendSignal("KILL", run.findProcesses("Main agent "));
       TestRun.sendSignal("KILL", run.findProcesses("Main coordinator --listen"));
       run.awaitStatus("n3 is ready", _ -> run.readProgress().contains("fault 3 healed"));
-      run.stopAfterCoverage();
+      // The workers die with the agent, so the second step may have had no load.
+      run.awaitCommittingWindows();
+      run.requestStop();
 
       assertThat(run.awaitExit(0).standardOutput()).contains("Versions: 7.0 to 8.0 (n1, n2, n3)");
+      assertThat(run.readLog().getFaults()).hasSize(3).allMatch(FaultRecord::effective);
       for (String node : List.of("n1", "n2", "n3")) {
         assertThat(run.readResults().at("/clusters/0/versions/" + node))
             .map(JsonNode::asText)

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.isoproof.api.FaultType;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.core.fault.Link;
 import io.isoproof.core.fault.LinkGroup;
 import java.util.List;
@@ -26,6 +27,11 @@ public sealed interface Fault {
   String kind();
 
   Map<String, String> parameters();
+
+  /** Returns whether this is a step of an upgrade, which a restarted agent completes. */
+  default boolean upgradesNode() {
+    return kind().equals(FaultTypes.UPGRADE.getName());
+  }
 
   /**
    * A fault for the agents that supervise the named processes. The heal starts no worker process,

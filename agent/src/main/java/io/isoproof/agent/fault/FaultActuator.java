@@ -20,6 +20,14 @@ public interface FaultActuator {
       throws IOException;
 
   /**
+   * Applies a step of an upgrade whose intent an earlier agent incarnation logged, unless that has
+   * done so. Returns whether the step has had its effect.
+   */
+  default boolean resumeUpgrade(long faultId, Fault fault) {
+    return false;
+  }
+
+  /**
    * Returns what has ended the effect of an applied fault, or a part of it, if that is certain. The
    * text continues "the fault ended when". It must not wait for another fault's step, and may run
    * concurrently with {@link #undoFault}, in which case its result is discarded.

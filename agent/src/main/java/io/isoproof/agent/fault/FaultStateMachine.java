@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A fault is applied at most once, only after its intent is durable, and never after a request
  * to heal it. It is undone on request, when its lease expires, and after a restart. Healing never
  * depends on a successful log write. Its effect is watched from its confirmation until it is
- * undone.
+ * undone. A step of an upgrade that a restart has interrupted is applied before it is undone.
  *
  * <p>Thread-safe. The steps of one fault hold that fault's lock, which is taken before this
  * object's, so a slow fault delays neither the application nor the heal of another.
@@ -172,7 +172,7 @@ public final class FaultStateMachine {
           try {
             log.appendEntry(new UndoLog.Intent(faultId, fault));
           } catch (IOException e) {
-            // The epoch is durable and its coordinator asks once, so no request can follow.
+            // The epoch is durable, and its coordinator asks no more once it has this reply.
             return resolveFault(
                 new FaultStatus(faultId, State.NO_EFFECT, String.valueOf(e.getMessage())));
           }
@@ -237,7 +237,8 @@ public final class FaultStateMachine {
             status.state(),
             status.detail(),
             status.undoCommand(),
-            clockMillis.getAsLong() - injection.clockMillis(),
+            Math.max(
+                status.confirmationMillis(), clockMillis.getAsLong() - injection.clockMillis()),
             injection.missedTargets(),
             interruptionsByFaultId.get(status.faultId()));
   }
@@ -356,21 +357,42 @@ public final class FaultStateMachine {
         return resolved;
       }
       var _ = detectLostEffect(open);
+      boolean resumesUpgrade =
+          open.fault.upgradesNode() && !open.undoStarted && recoveredFaults.contains(open);
       open.undoStarted = true;
+      if (resumesUpgrade && actuator.resumeUpgrade(open.faultId, open.fault)) {
+        injectionsByFaultId.put(open.faultId, new Injection(clockMillis.getAsLong(), null));
+      }
       try {
         String evidence = actuator.undoFault(open.faultId, open.fault);
         String detail = finalState == State.HEALED ? reason + ": " + evidence : reason;
-        return resolveFault(new FaultStatus(open.faultId, finalState, detail));
+        return resolveFault(
+            new FaultStatus(open.faultId, finalState, detail, null, measureUpgradeAgeMillis(open)));
       } catch (IOException e) {
         String undoCommand = actuator.formatUndoCommand(open.faultId, open.fault);
         FaultStatus stuck =
             new FaultStatus(
-                open.faultId, State.STUCK, String.valueOf(e.getMessage()), undoCommand, 0);
+                open.faultId,
+                State.STUCK,
+                String.valueOf(e.getMessage()),
+                undoCommand,
+                measureUpgradeAgeMillis(open));
         open.status = stuck;
         open.deadlineMillis = clockMillis.getAsLong() + RETRY_INTERVAL_MILLIS;
         return stuck;
       }
     }
+  }
+
+  /**
+   * Returns a positive time for a step of an upgrade that has had its effect, and otherwise 0. In
+   * the logged resolution, it confirms the effect to a coordinator after any further restart.
+   */
+  private long measureUpgradeAgeMillis(OpenFault open) {
+    Injection injection = injectionsByFaultId.get(open.faultId);
+    return injection != null && open.fault.upgradesNode()
+        ? Math.max(1, clockMillis.getAsLong() - injection.clockMillis())
+        : 0;
   }
 
   private synchronized FaultStatus resolveFault(FaultStatus status) {

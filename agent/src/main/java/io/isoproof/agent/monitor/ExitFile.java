@@ -21,6 +21,9 @@ public record ExitFile(Path path) {
     IS_SERVICE(3),
     /** The length of the node's output before the launch. */
     OUTPUT_OFFSET(4),
+    /**
+     * Like the next field, it is written after the agent has tried to store the launch's record.
+     */
     MAIN_START_TICKS(5),
     MAIN_PID(6),
     STOP_REQUEST_NANOS(7),
@@ -29,7 +32,10 @@ public record ExitFile(Path path) {
     /** Written by the monitor, like the next field and the exits. */
     COMMAND_PID(9),
     /** When the monitor had no descendant left. */
-    EMPTY_NANOS(10);
+    EMPTY_NANOS(10),
+    /** Like the next field, it lets a later agent incarnation complete the launch's record. */
+    STOP_SIGNAL_NUMBER(11),
+    IS_SUPERVISOR(12);
 
     private final int index;
 

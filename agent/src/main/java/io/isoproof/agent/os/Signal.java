@@ -5,6 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Signals, with their numbers on x86-64 and AArch64 Linux. */
 public enum Signal {
@@ -30,6 +32,10 @@ public enum Signal {
 
   Signal(int number) {
     this.number = number;
+  }
+
+  public static Optional<Signal> findByNumber(long number) {
+    return Stream.of(values()).filter(signal -> signal.number == number).findFirst();
   }
 
   public int getNumber() {

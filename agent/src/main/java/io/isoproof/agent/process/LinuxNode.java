@@ -84,10 +84,12 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
     return exitFileName.substring(0, exitFileName.length() - EXIT_FILE_SUFFIX.length());
   }
 
-  /** Returns the launch in {@code file}, if it is a service's whose main process is not known. */
+  /** Returns the launch in {@code file}, if its agent has died before it could store a record. */
   static Optional<NodeTree> findInterruptedStart(ExitFile file) {
     return NodeTree.readLaunch(file)
-        .filter(launch -> launch.readValue(Field.IS_SERVICE) != 0 && launch.findMain().isEmpty());
+        .filter(launch -> launch.findMain().isEmpty())
+        .filter(
+            launch -> launch.readValue(Field.IS_SERVICE) != 0 || launch.findCommand().isPresent());
   }
 
   @Override
@@ -145,6 +147,8 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
     long outputOffset = logFile.toFile().length();
     outputTail.setLaunchOffset(outputOffset);
     launch.initializeFile(plan.command() instanceof NodeCommand.Service, outputOffset);
+    launch.writeValue(Field.STOP_SIGNAL_NUMBER, plan.stopSignal().getNumber());
+    launch.writeValue(Field.IS_SUPERVISOR, plan.supervisor() ? 1 : 0);
     switch (plan.command()) {
       case NodeCommand.Foreground command ->
           publishLaunch(
@@ -163,11 +167,10 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
 
   private void publishLaunch(
       NodeTree launch, ProcessTree main, NodePlan plan, long outputOffset, Runnable onCreated) {
-    launch.setMain(main);
-    tree = launch;
     stopCommand = getStopCommand(plan);
     boolean isService = plan.command() instanceof NodeCommand.Service;
-    publishInstance(
+    publishLaunch(
+        launch,
         new ProcessInstance(
             main,
             launch.getMonitor(),
@@ -176,6 +179,28 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
             isService && launch.isDescendant(main.pid()),
             plan.supervisor(),
             outputOffset),
+        onCreated);
+  }
+
+  private void publishLaunch(NodeTree launch, ProcessInstance instance, Runnable onCreated) {
+    launch.setMain(instance.tree());
+    tree = launch;
+    publishInstance(instance, onCreated);
+    launch.storeMain(instance.tree());
+  }
+
+  /** Does not ask the plugin for a plan, because its preparation may require a stopped node. */
+  private void adoptForegroundLaunch(NodeTree launch, Runnable onCreated) throws IOException {
+    publishLaunch(
+        launch,
+        new ProcessInstance(
+            launch.findCommand().orElseThrow(() -> new IOException("its monitor was killed")),
+            launch.getMonitor(),
+            Signal.findByNumber(launch.readValue(Field.STOP_SIGNAL_NUMBER)).orElseThrow(),
+            false,
+            false,
+            launch.readValue(Field.IS_SUPERVISOR) != 0,
+            launch.readValue(Field.OUTPUT_OFFSET)),
         onCreated);
   }
 
@@ -244,6 +269,10 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
       return;
     }
     try {
+      if (launch.readValue(Field.IS_SERVICE) == 0) {
+        adoptForegroundLaunch(launch, onCreated);
+        return;
+      }
       NodePlan plan = planner.planNode(name, false);
       if (!(plan.command() instanceof NodeCommand.Service command)) {
         throw new IOException("its plugin no longer runs it as a service");

@@ -96,7 +96,7 @@ public final class LinuxProcesses {
 
   /**
    * Kills what earlier agent incarnations started without a record, and returns the names of the
-   * nodes among it. A service that is still starting is left to be adopted.
+   * nodes among it. A launch that the agent's death has interrupted is left to be adopted.
    */
   public Set<String> killUnrecordedProcesses() throws IOException {
     Set<ProcessTree> keptMonitors = new HashSet<>();
@@ -114,7 +114,13 @@ public final class LinuxProcesses {
     }
     Set<String> names = new HashSet<>();
     for (Map.Entry<NodeTree, String> entry : fileNames.entrySet()) {
-      if (!keptMonitors.contains(entry.getKey().getMonitor()) && entry.getKey().kill() > 0) {
+      NodeTree launch = entry.getKey();
+      if (keptMonitors.contains(launch.getMonitor())) {
+        continue;
+      }
+      int killedCount = launch.kill();
+      launch.eraseFile(); // A command that has started meanwhile must not be adopted.
+      if (killedCount > 0) {
         String name = LinuxNode.parseNodeName(entry.getValue());
         LOGGER.warn("Killed the node {}, which is in no record", name);
         names.add(name);

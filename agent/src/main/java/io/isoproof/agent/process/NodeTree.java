@@ -85,9 +85,9 @@ final class NodeTree implements ProcessSet {
     }
   }
 
-  /** Makes the file describe no launch, and keeps its space. */
+  /** Makes the file describe no launch if it describes this one, and keeps its space. */
   void eraseFile() {
-    file.writeValue(Field.BOOT_ID_HASH, 0);
+    writeValue(Field.BOOT_ID_HASH, 0);
   }
 
   /** Returns no values once the file describes another launch. */
@@ -128,8 +128,22 @@ final class NodeTree implements ProcessSet {
     return command != null || readValue(Field.COMMAND_PID) != 0;
   }
 
+  /** Returns the command's process, if the monitor is its parent or has recorded its exit. */
+  Optional<ProcessTree> findCommand() {
+    long pid = readValue(Field.COMMAND_PID);
+    ProcessTree process = identifyProcess(pid);
+    if (findExit(pid).isPresent()) {
+      return Optional.of(createIdentity(pid, -1)); // Its ID may have been reused.
+    }
+    return Optional.of(process).filter(_ -> pid != 0 && isDescendant(pid));
+  }
+
   void setMain(ProcessTree process) {
     main = process;
+  }
+
+  /** Names the main process in the file, which marks the launch as complete. */
+  void storeMain(ProcessTree process) {
     writeValue(Field.MAIN_START_TICKS, process.startTicks());
     writeValue(Field.MAIN_PID, process.pid());
   }

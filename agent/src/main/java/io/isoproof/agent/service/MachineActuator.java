@@ -50,6 +50,20 @@ record MachineActuator(RunHost runHost, ProcessFaults processFaults, NetworkFaul
   }
 
   @Override
+  public boolean resumeUpgrade(long faultId, Fault fault) {
+    try {
+      return runStep(
+          "Resuming " + fault.kind() + " " + faultId,
+          () ->
+              processFaults.resumeUpgrade(
+                  faultId, (ProcessFault) fault, getType(fault, NodeFaultType.class)),
+          hadEffect -> hadEffect ? "it has had its effect" : "the run is ending");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  @Override
   public Optional<String> findLostEffect(long faultId, Fault fault) {
     Optional<String> cause =
         switch (fault) {

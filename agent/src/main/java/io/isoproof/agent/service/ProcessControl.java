@@ -73,13 +73,14 @@ public interface ProcessControl {
   default void abortStart() throws IOException {}
 
   /**
-   * Returns whether an earlier agent incarnation died during a start command. Ask before a launch.
+   * Returns whether an earlier agent incarnation died between the start of a node's command and the
+   * launch's record. Ask before a launch.
    */
   default boolean hasInterruptedStart() {
     return false;
   }
 
-  /** Waits for that command, and adopts its server or else kills what it left. */
+  /** Waits for a service's start command, and adopts the server or else kills what it left. */
   default void completeInterruptedStart(Runnable onCreated) throws IOException {}
 
   boolean isAlive();

@@ -10,6 +10,7 @@ import io.isoproof.agent.service.ProcessFaultContext.Transition;
 import io.isoproof.api.FaultContext;
 import io.isoproof.api.FaultEffect;
 import io.isoproof.api.NodeFaultType;
+import io.isoproof.api.PluginOption;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,6 @@ final class ProcessFaults {
   private volatile boolean removalsAbandoned;
 
   ProcessFaults(AgentHost host, RunHost runHost, ProcessSupervisor supervisor) {
-
     this.supervisor = supervisor;
     this.host = host;
     this.runHost = runHost;
@@ -110,6 +110,22 @@ final class ProcessFaults {
             .toList();
     return new Effect(
         summarizeOutcomes(outcomes), misses.isEmpty() ? null : summarizeOutcomes(misses));
+  }
+
+  /** See {@link FaultActuator#resumeUpgrade}. A run that is ending stops no node for it. */
+  boolean resumeUpgrade(long faultId, ProcessFault fault, NodeFaultType type) throws IOException {
+    Optional<String> version = Optional.ofNullable(fault.parameters().get(PluginOption.VERSION));
+    boolean isApplied =
+        findTargets(fault).stream()
+            .anyMatch(
+                process ->
+                    process.getRecord().faultIds().contains(faultId)
+                        || process.getControl().findUpgradedVersion().equals(version));
+    if (isApplied || !restartsEnabled) {
+      return isApplied;
+    }
+    applyFault(faultId, fault, type, () -> {});
+    return true;
   }
 
   private String applyToProcess(

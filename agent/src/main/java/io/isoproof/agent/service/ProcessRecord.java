@@ -33,9 +33,8 @@ public record ProcessRecord(
     return new ProcessRecord(request, State.RUNNING, List.of(), List.of(), false, false, List.of());
   }
 
-  /** A process that a fault holds down stays in that state until the heal has succeeded. */
   public ProcessRecord withNewIncarnation() {
-    return (state == State.DOWN ? this : withState(State.RUNNING)).withReadiness(false);
+    return withState(State.RUNNING).withReadiness(false);
   }
 
   public ProcessStatus createStatus(long pid, long cpuMillis, long residentBytes) {

@@ -50,7 +50,7 @@ final class SupervisedProcess {
   /** Whether the transitions describe what happened before this agent incarnation started. */
   private boolean adopting;
 
-  /** Whether each transition must first await a start command of an earlier agent incarnation. */
+  /** Whether each transition must first complete a launch of an earlier agent incarnation. */
   private volatile boolean startInterrupted;
 
   /** Whether the main process of a node that has never been ready has left a daemon behind. */
@@ -615,13 +615,13 @@ final class SupervisedProcess {
       updateRecord(process.withState(State.EXITED));
       return "ready to be replaced";
     }
-    launchProcess(process);
+    // The launch's record releases the process, so that a restarted agent keeps the incarnation.
+    launchProcess(process.withState(State.RUNNING));
     if (control.awaitExit(STARTUP_OBSERVATION)) {
+      ProcessRecord held = getRecord().withFault(faultId, State.DOWN);
       throw new IOException(
-          "it was restarted but "
-              + recordExit(getRecord(), classifyExit(getRecord()), control.awaitExitCode()));
+          "it was restarted but " + recordExit(held, classifyExit(held), control.awaitExitCode()));
     }
-    updateRecord(getRecord().withState(State.RUNNING));
     return "running as process " + control.describeProcess(getRecord()).pid();
   }
 }

@@ -3,6 +3,7 @@ package io.isoproof.coordinator.fault;
 import io.isoproof.agent.fault.FaultStatus;
 import io.isoproof.agent.fault.FaultStatus.Interruption;
 import io.isoproof.coordinator.fault.FaultEffects.Reply;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.schedule.FaultSpecification;
@@ -58,6 +59,12 @@ final class OpenFault {
   private boolean healRequested;
   private boolean mayHaveUnloggedEffect;
 
+  /**
+   * Whether this is a step of an upgrade that its agent has not answered. Such a step does not end
+   * on schedule, and its request is repeated.
+   */
+  private boolean awaitsStepReply;
+
   /** Whether an agent could not cut its links, which leaves the others' rules incomplete. */
   private boolean linksRemain;
 
@@ -106,14 +113,26 @@ final class OpenFault {
     lateness.setScheduledStart(scheduledMillis);
     scheduledEndMillis = scheduledMillis + durationMillis;
     healStartMillis = effects.getClockMillis() + computeDurationMillis(durationMillis);
+    awaitsStepReply = isUpgradeStep();
     onIntentDurable = () -> requestApplication(computeDurationMillis(durationMillis));
-    if (isIntentDurable()) {
+    if (intentDurable) {
       onIntentDurable.run();
     }
   }
 
+  private boolean isUpgradeStep() {
+    return record.specification().hasType(FaultTypes.UPGRADE) && !record.agents().isEmpty();
+  }
+
+  private boolean hasEnded() {
+    return !awaitsStepReply && effects.getClockMillis() >= healStartMillis;
+  }
+
   /** Returns how long the fault lasts if it starts now. */
   private long computeDurationMillis(long scheduledDurationMillis) {
+    if (isUpgradeStep()) {
+      return scheduledDurationMillis;
+    }
     long remainingMillis = scheduledEndMillis - effects.getClockMillis();
     return scheduledDurationMillis - remainingMillis <= FaultLog.MAX_TOLERATED_LATENESS_MILLIS
         ? scheduledDurationMillis
@@ -122,12 +141,8 @@ final class OpenFault {
             Math.max(remainingMillis, FaultLog.MAX_TOLERATED_LATENESS_MILLIS));
   }
 
-  private boolean isIntentDurable() {
-    return intentDurable;
-  }
-
   private void requestApplication(long durationMillis) {
-    if (effects.getClockMillis() >= healStartMillis) {
+    if (hasEnded()) {
       return;
     }
     applyRequested = true;
@@ -150,7 +165,22 @@ final class OpenFault {
 
   private void handleApplyReply(String agent, Reply reply) {
     applyingAgents.remove(agent);
-    if (reply.state() == FaultStatus.State.APPLIED) {
+    boolean isAnswered = reply.state() != null && reply.state() != FaultStatus.State.INTERRUPTED;
+    if (awaitsStepReply && !isAnswered) {
+      applyProblems.put(agent, reply.detail());
+      retryMillis = effects.getClockMillis() + RETRY_INTERVAL_MILLIS;
+      return;
+    }
+    awaitsStepReply = false;
+    if (isUpgradeStep()
+        && reply.state() != FaultStatus.State.APPLIED
+        && reply.confirmationMillis() > 0) {
+      // The agent has restarted or the lease has expired, and the agent has completed the step.
+      long injectionMillis = effects.getClockMillis() - reply.confirmationMillis();
+      lateness.setScheduledStart(injectionMillis);
+      lateness.recordInheritedEffect(agent, injectionMillis);
+      startHealing();
+    } else if (reply.state() == FaultStatus.State.APPLIED) {
       lateness.recordEffect(agent, reply.confirmationMillis());
       effectMillisByAgent.put(agent, effects.getClockMillis());
       if (reply.missedTargets() != null) {
@@ -274,7 +304,21 @@ final class OpenFault {
     return (omission == null ? "" : omission + "; ") + HealProgress.formatProblems(applyProblems);
   }
 
+  /** Repeats the failed request of an upgrade's step, unless its machine is lost. */
+  private void repeatStepRequest() {
+    if (record.agents().stream().anyMatch(effects::isMachineLost)) {
+      startHealing();
+    } else if (applyRequested
+        && applyingAgents.isEmpty()
+        && effects.getClockMillis() >= retryMillis) {
+      applyProblems.clear();
+      lateness.setScheduledStart(effects.getClockMillis());
+      onIntentDurable.run();
+    }
+  }
+
   void startHealing() {
+    awaitsStepReply = false;
     healStartMillis = Math.min(healStartMillis, effects.getClockMillis());
   }
 
@@ -285,9 +329,7 @@ final class OpenFault {
 
   /** Returns whether the fault has ended, and its heal awaits a machine that is not lost. */
   boolean isRecovering() {
-    return effects.getClockMillis() >= healStartMillis
-        && !record.agents().isEmpty()
-        && !progress.awaitsOnlyLostMachines();
+    return hasEnded() && !record.agents().isEmpty() && !progress.awaitsOnlyLostMachines();
   }
 
   boolean endsBefore(long clockMillis) {
@@ -305,9 +347,7 @@ final class OpenFault {
     if (fault.role() != TargetRole.DATABASE || !fault.effect().disablesTargets()) {
       return List.of();
     }
-    return !applyRequested && effects.getClockMillis() < healStartMillis
-        ? fault.targets()
-        : progress.listAffectedNodes();
+    return !applyRequested && !hasEnded() ? fault.targets() : progress.listAffectedNodes();
   }
 
   /** Returns where the fault is stuck now. Its logged record stays stuck until it is healed. */
@@ -327,6 +367,10 @@ final class OpenFault {
    */
   void processTimers(long intervalMillis, long faultFreeMillis, Set<String> heldNodes) {
     long nowMillis = effects.getClockMillis();
+    if (awaitsStepReply) {
+      repeatStepRequest();
+      return;
+    }
     if (nowMillis < healStartMillis) {
       detectEarlyEnds();
       return;

@@ -94,7 +94,7 @@ public final class FaultScheduler {
             effects,
             new FaultLog.Timeouts(context.getTimeouts().heal(), context.getTimeouts().recovery()),
             loggedFaults.stream().filter(fault -> !isResumable(fault, predecessorLog)).toList());
-    upgrades = new UpgradeSequence(schedule, handledIndexes::get, faultLog);
+    upgrades = new UpgradeSequence(schedule, handledIndexes::get, faultLog, effects);
     resolver =
         new FaultResolver(
             context,
@@ -267,6 +267,7 @@ public final class FaultScheduler {
           && coversAgents(inherited.get(), parts)
           && resolver.findMissingAgent(inherited.get().specification()).isEmpty()
           && resolver.findRemovalProblem(inherited.get().specification()).isEmpty()
+          && !upgrades.wouldPreemptStep(inherited.get().specification())
           && !resolver.exceedsMinority(inherited.get().specification())) {
         effects.addParts(faultId, parts);
         skippedKinds.recordStart(inherited.get().specification());
@@ -288,7 +289,8 @@ public final class FaultScheduler {
       skippedKinds.recordSkip(scheduled.specification());
       skipFault(fault.intent(), skipReason.get());
     } else if ((fault.partsByAgent().isEmpty()
-            || resolver.findMissingAgent(fault.intent().specification()).isPresent())
+            || resolver.findMissingAgent(fault.intent().specification()).isPresent()
+            || upgrades.wouldPreemptStep(fault.intent().specification()))
         && scheduled.specification().role() == TargetRole.DATABASE
         && mayAwaitAgents) {
       return false;

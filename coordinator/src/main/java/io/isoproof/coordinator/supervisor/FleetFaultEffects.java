@@ -11,6 +11,7 @@ import io.isoproof.coordinator.fault.FaultEffects;
 import io.isoproof.coordinator.fault.FaultLog;
 import io.isoproof.coordinator.fleet.EventLoop;
 import io.isoproof.coordinator.run.RunContext;
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
@@ -282,9 +283,13 @@ final class FleetFaultEffects implements FaultEffects {
     return portsByNode;
   }
 
-  /** Without a worker's clock, a predecessor's effect has no time on this pass over the plan. */
+  /**
+   * Without a worker's clock, a predecessor's effect has no time on this pass over the plan. A step
+   * of an upgrade needs none, because its effect stays.
+   */
   private boolean isEffectOfEarlierPass(FaultRecord fault, Reply reply, long requestMillis) {
     return reply.state() == FaultStatus.State.APPLIED
+        && !fault.specification().hasType(FaultTypes.UPGRADE)
         && inheritedFaultIds.contains(fault.id())
         && inheritedOriginMillis.isEmpty()
         && getClockMillis() - reply.confirmationMillis()

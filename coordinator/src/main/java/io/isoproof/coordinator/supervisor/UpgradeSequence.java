@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.supervisor;
 
+import io.isoproof.coordinator.fault.FaultEffects;
 import io.isoproof.coordinator.fault.FaultLog;
 import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.log.FaultRecord;
@@ -17,13 +18,14 @@ import java.util.function.IntPredicate;
 
 /**
  * Keeps a rolling upgrade to one node at a time. A step waits until its cluster's previous one is
- * healed, and no other fault stops the node of either. A late step keeps its duration. A stuck step
- * ends the upgrade. Owned by the event loop.
+ * healed, no other fault stops the node of either, and its agent is responsive or lost. A late step
+ * keeps its duration. A stuck step ends the upgrade. Owned by the event loop.
  */
 final class UpgradeSequence {
   private final List<ScheduledFault> schedule;
   private final IntPredicate isHandled;
   private final FaultLog faultLog;
+  private final FaultEffects effects;
   private final Set<Integer> skippedIndexes = new HashSet<>();
 
   /** For each step's index in the schedule, that of the previous step, or -1. */
@@ -32,10 +34,15 @@ final class UpgradeSequence {
   private final Map<Integer, Long> startMillisByIndex = new HashMap<>();
 
   /** {@code isHandled} tells whether the fault at an index was started, or will never start. */
-  UpgradeSequence(List<ScheduledFault> schedule, IntPredicate isHandled, FaultLog faultLog) {
+  UpgradeSequence(
+      List<ScheduledFault> schedule,
+      IntPredicate isHandled,
+      FaultLog faultLog,
+      FaultEffects effects) {
     this.schedule = schedule;
     this.isHandled = isHandled;
     this.faultLog = faultLog;
+    this.effects = effects;
     Map<Integer, Integer> lastIndexByCluster = new HashMap<>();
     for (int index = 0; index < schedule.size(); index++) {
       FaultSpecification fault = schedule.get(index).specification();
@@ -46,14 +53,18 @@ final class UpgradeSequence {
     }
   }
 
-  /** Returns whether the fault at {@code index} is a step that must wait for another fault. */
+  /**
+   * Returns whether the fault at {@code index} is a step that must wait for another fault or its
+   * agent.
+   */
   boolean isWaiting(int index) {
     Integer previousIndex = previousIndexByIndex.get(index);
     if (previousIndex == null) {
       return false;
     }
     // A correct database may refuse to open the files that a crash of its earlier version has left.
-    if (isTargetDisrupted(index)) {
+    if (isTargetDisrupted(index) || isAgentAbsent(index)) {
+      startMillisByIndex.remove(index);
       return true;
     }
     // A step is healed before its node is ready if another fault keeps that node down.
@@ -65,14 +76,34 @@ final class UpgradeSequence {
                 .isPresent());
   }
 
+  private boolean isAgentAbsent(int index) {
+    FaultSpecification step = schedule.get(index).specification();
+    return step.targets().stream()
+        .map(effects.locateNodes(step)::get)
+        .anyMatch(agent -> !effects.isAgentResponsive(agent) && !effects.isMachineLost(agent));
+  }
+
+  /**
+   * Returns whether {@code fault} could stop a node before a started step has stopped it cleanly.
+   */
+  boolean wouldPreemptStep(FaultSpecification fault) {
+    return faultLog.listOpenFaults().stream()
+        .filter(open -> open.state() == FaultState.INTENDED)
+        .map(FaultRecord::specification)
+        .anyMatch(step -> step.hasType(FaultTypes.UPGRADE) && mayStop(fault, step.targets()));
+  }
+
+  private static boolean mayStop(FaultSpecification fault, List<String> nodes) {
+    return (fault.effect().mayStopTargets() || FaultTypes.requiresVolume(fault.kind()))
+        && !Collections.disjoint(fault.targets(), nodes);
+  }
+
   /** Returns whether a fault that is not stuck may stop the node of the step at {@code index}. */
   private boolean isTargetDisrupted(int index) {
     List<String> targets = schedule.get(index).specification().targets();
     return faultLog.listOpenFaults().stream()
         .filter(fault -> fault.state() != FaultState.STUCK)
-        .map(FaultRecord::specification)
-        .filter(fault -> fault.effect().mayStopTargets() || FaultTypes.requiresVolume(fault.kind()))
-        .anyMatch(fault -> !Collections.disjoint(fault.targets(), targets));
+        .anyMatch(fault -> mayStop(fault.specification(), targets));
   }
 
   /** Returns whether the fault at {@code index} is a step after one that is or was stuck. */

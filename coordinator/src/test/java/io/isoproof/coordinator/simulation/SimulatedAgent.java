@@ -37,6 +37,18 @@ final class SimulatedAgent extends SimulatedProcess implements AgentHost {
 
   @Override
   void processTick() {
+    runUntilKilled(this::runPeriodicWork);
+  }
+
+  private static void runUntilKilled(Runnable task) {
+    try {
+      task.run();
+    } catch (Simulator.ProcessKilled _) {
+      // A test's hook has killed this agent.
+    }
+  }
+
+  private void runPeriodicWork() {
     if (service == null) {
       startService();
     }
@@ -100,7 +112,7 @@ final class SimulatedAgent extends SimulatedProcess implements AgentHost {
         isRunning() ? 1 : SimulatedFleet.TICK_MILLIS,
         () -> {
           if (isRunning()) {
-            task.run();
+            runUntilKilled(task);
           } else if (isAlive()) {
             executeTask(task);
           }

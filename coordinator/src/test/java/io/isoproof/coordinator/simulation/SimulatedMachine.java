@@ -80,6 +80,9 @@ final class SimulatedMachine {
   /** Runs after its agent has stopped a node, and before that records the result. */
   Runnable beforeStopResult = () -> {};
 
+  /** Runs after each of its agent's side effects on a node, and around each undo log entry. */
+  Runnable aroundAgentEffect = () -> {};
+
   /** The one machine to which it has no route, or null. */
   SimulatedMachine unreachableMachine;
 

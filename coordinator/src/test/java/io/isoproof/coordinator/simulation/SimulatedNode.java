@@ -23,6 +23,9 @@ final class SimulatedNode extends SimulatedProcess {
   /** What it has printed. */
   String output = "";
 
+  /** The version with which it was started, or null for the test file's. */
+  String upgradedVersion;
+
   private long checkedMillis = Long.MAX_VALUE;
   private final SimulatedRun run;
   private final long recoveredMillis;

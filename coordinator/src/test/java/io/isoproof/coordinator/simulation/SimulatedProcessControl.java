@@ -72,6 +72,13 @@ final class SimulatedProcessControl implements ProcessControl {
       signallingFaultIds = record.faultIds();
     }
     storedRecord = record;
+    runNodeHook();
+  }
+
+  private void runNodeHook() {
+    if (process instanceof SimulatedNode) {
+      machine.aroundAgentEffect.run();
+    }
   }
 
   @Override
@@ -104,6 +111,9 @@ final class SimulatedProcessControl implements ProcessControl {
           case AgentRequest.StartWorker worker -> new SimulatedWorker(machine, run, worker, output);
           case AgentRequest.StartChecker _ -> new SimulatedChecker(machine, run, output);
         };
+    if (process instanceof SimulatedNode node) {
+      node.upgradedVersion = upgradedVersion;
+    }
     isChild = true;
     onCreated.run();
   }
@@ -156,6 +166,7 @@ final class SimulatedProcessControl implements ProcessControl {
   public StopResult stopProcess(Role role, Duration timeout, Runnable onExitRequested) {
     boolean inTime = process.stopProcess(timeout);
     onExitRequested.run();
+    runNodeHook();
     if (role == Role.NODE) {
       machine.beforeStopResult.run();
     }
@@ -272,6 +283,7 @@ final class SimulatedProcessControl implements ProcessControl {
       throw new IOException("No space left on device");
     }
     upgradedVersion = version;
+    runNodeHook();
   }
 
   @Override

@@ -241,7 +241,9 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
     if (machine.diskFull) {
       throw new IOException("No space left on device");
     }
+    machine.aroundAgentEffect.run();
     undoEntries.add(entry);
+    machine.aroundAgentEffect.run();
   }
 
   @Override

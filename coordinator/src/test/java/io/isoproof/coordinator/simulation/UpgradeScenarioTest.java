@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
+import io.isoproof.coordinator.simulation.SimulatedFleet.Layout;
 import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultState;
@@ -16,13 +17,17 @@ import io.isoproof.run.schedule.ScheduledFault;
 import io.isoproof.run.schedule.TargetRole;
 import io.isoproof.run.schedule.TargetSelector;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,17 +35,39 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UpgradeScenarioTest {
   private static final List<String> NODES = List.of("n1", "n2", "n3");
 
+  /** The calls of {@link SimulatedMachine#aroundAgentEffect} in one undisturbed step. */
+  private static final int EFFECTS_PER_STEP = 10;
+
   private final Simulator simulator = new Simulator(1);
-  private final SimulatedFleet fleet =
-      new SimulatedFleet(simulator, SimulatedFleet.Layout.DEDICATED, false);
+  private SimulatedFleet fleet;
   private SimulatedRun run;
+  private int effectCount;
+
+  /** Every incarnation of a node, in the order of their starts. */
+  private final Set<SimulatedNode> incarnations = new LinkedHashSet<>();
 
   private void startRun(ScheduledFault... otherFaults) {
+    startRun(Layout.DEDICATED, otherFaults);
+  }
+
+  private void startRun(Layout layout, ScheduledFault... otherFaults) {
+    fleet = new SimulatedFleet(simulator, layout, false);
+    setEffectHook(_ -> {});
     List<ScheduledFault> faults = Stream.concat(planSteps(), Stream.of(otherFaults)).toList();
     ScheduleOptions options = new ScheduleOptions(List.of(), Duration.ZERO, Duration.ZERO, faults);
     run =
         new SimulatedRun(
             fleet, SimulatedRun.createConfiguration(1, 90, 2, options, 1), DatabaseDefect.NONE);
+  }
+
+  private void setEffectHook(Consumer<SimulatedMachine> hook) {
+    for (SimulatedMachine machine : fleet.machines) {
+      machine.aroundAgentEffect =
+          () -> {
+            incarnations.addAll(fleet.listProcesses(SimulatedNode.class));
+            hook.accept(machine);
+          };
+    }
   }
 
   private static Stream<ScheduledFault> planSteps() {
@@ -80,6 +107,25 @@ class UpgradeScenarioTest {
 
   private static Stream<List<String>> streamVersions(RunLog log) {
     return NODES.stream().map(node -> log.getNodeTimeline().listVersions(node, "1"));
+  }
+
+  /** Verifies that each node was stopped cleanly, and was started once in each version. */
+  private void awaitCompleteUpgrade() {
+    RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
+    assertThat(log.getFaults())
+        .as(simulator::formatTrace)
+        .hasSize(3)
+        .allMatch(FaultRecord::effective);
+    assertThat(streamVersions(log)).containsOnly(List.of("1", "2"));
+    assertThat(incarnations)
+        .as(simulator::formatTrace)
+        .noneMatch(node -> node.getExitCode() == SimulatedProcess.KILLED_EXIT_CODE)
+        .map(node -> node.name + " " + node.upgradedVersion)
+        .containsExactlyInAnyOrder("n1 null", "n2 null", "n3 null", "n1 2", "n2 2", "n3 2");
+  }
+
+  private void killCoordinator() {
+    new FailureInjector(run).injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0);
   }
 
   @Test
@@ -154,15 +200,11 @@ class UpgradeScenarioTest {
   @MethodSource("streamFailureMillis")
   void successorFinishesTheUpgrade(int failureMillis) {
     startRun();
-    run.scheduleInPhase(
-        RunPhase.RUNNING,
-        failureMillis,
-        () -> new FailureInjector(run).injectFailure(Victim.COORDINATOR, FailureKind.CRASH, 0));
+    run.scheduleInPhase(RunPhase.RUNNING, failureMillis, this::killCoordinator);
 
-    RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
+    awaitCompleteUpgrade();
 
-    assertThat(log.getCoordinatorStarts()).hasSize(2);
-    assertThat(streamVersions(log)).containsOnly(List.of("1", "2"));
+    assertThat(run.readLog().getCoordinatorStarts()).hasSize(2);
   }
 
   @ParameterizedTest
@@ -172,13 +214,110 @@ class UpgradeScenarioTest {
     run.scheduleInPhase(
         RunPhase.RUNNING, failureMillis, () -> fleet.getMachine("node-2").getAgent().killProcess());
 
-    RunLog log = awaitOutcome(RunOutcome.Kind.VALID);
+    awaitCompleteUpgrade();
+  }
 
-    // A request that dies with the agent has no effect, as for every fault.
-    assertThat(streamVersions(log).toList())
-        .filteredOn(List.of("1", "2")::equals)
-        .hasSizeGreaterThanOrEqualTo(
-            (int) log.getFaults().stream().filter(FaultRecord::effective).count())
-        .hasSizeGreaterThanOrEqualTo(2);
+  @Test
+  void stepWaitsForAnAgentThatIsAbsentForLongerThanItsDuration() {
+    startRun();
+    SimulatedMachine machine = fleet.getMachine("node-2");
+    run.scheduleInPhase(RunPhase.RUNNING, 4_000, () -> machine.getAgent().hung = true);
+    run.scheduleInPhase(RunPhase.RUNNING, 18_000, () -> machine.getAgent().hung = false);
+
+    awaitCompleteUpgrade();
+  }
+
+  @Test
+  void stepWaitsForAnIntentThatIsLoggedAfterItsDuration() {
+    startRun();
+    run.scheduleInPhase(RunPhase.RUNNING, 5_500, () -> run.recorders.controlDelayMillis = 4_000);
+    run.scheduleInPhase(RunPhase.RUNNING, 20_000, () -> run.recorders.controlDelayMillis = 0);
+
+    awaitCompleteUpgrade();
+  }
+
+  static Stream<Arguments> streamCrashPoints() {
+    return Stream.of(Layout.LOCAL, Layout.DEDICATED)
+        .flatMap(
+            layout ->
+                IntStream.range(0, EFFECTS_PER_STEP)
+                    .boxed()
+                    .flatMap(
+                        index ->
+                            Stream.of(
+                                Arguments.of(layout, index, 1, false),
+                                Arguments.of(layout, index, 1, true),
+                                Arguments.of(layout, index, 2, true))));
+  }
+
+  /** The log is slow, so a killed coordinator has not logged the effect that it has seen. */
+  @ParameterizedTest
+  @MethodSource("streamCrashPoints")
+  void stepIsCompletedOnceWhereverItsAgentCrashes(
+      Layout layout, int effectIndex, int crashCount, boolean killsCoordinator) {
+    startRun(layout);
+    run.recorders.controlDelayMillis = 400;
+    run.scheduleInPhase(
+        RunPhase.RUNNING,
+        1_000,
+        () ->
+            setEffectHook(
+                machine -> {
+                  int crashIndex = effectCount++ - EFFECTS_PER_STEP - effectIndex;
+                  if (crashIndex >= 0 && crashIndex < crashCount) {
+                    machine.getAgent().killProcess();
+                    if (killsCoordinator) {
+                      killCoordinator();
+                    }
+                    throw new Simulator.ProcessKilled();
+                  }
+                }));
+
+    awaitCompleteUpgrade();
+
+    assertThat(run.readLog().getCoordinatorStarts().size() > 1).isEqualTo(killsCoordinator);
+  }
+
+  @Test
+  void crashPointsCoverAWholeStep() {
+    startRun();
+    run.scheduleInPhase(RunPhase.RUNNING, 1_000, () -> setEffectHook(_ -> effectCount++));
+    run.scheduleInPhase(RunPhase.RUNNING, 60_000, () -> setEffectHook(_ -> {}));
+
+    awaitCompleteUpgrade();
+
+    assertThat(effectCount).isEqualTo(NODES.size() * EFFECTS_PER_STEP);
+  }
+
+  /** The workers hang at the planned times of the last two steps, and run again for the steps. */
+  @Test
+  void lateStepCountsIfWorkersRunAtItsOwnTime() {
+    startRun();
+    run.scheduleInPhase(RunPhase.RUNNING, 1_000, () -> run.database.recoveryMillis = 20_000);
+    for (int millis = 7_200; millis < 15_000; millis += 100) {
+      run.scheduleInPhase(
+          RunPhase.RUNNING,
+          millis,
+          () -> fleet.listProcesses(SimulatedWorker.class).forEach(SimulatedProcess::killProcess));
+    }
+
+    awaitCompleteUpgrade();
+
+    assertThat(run.checkStoredHistory().run().coverage().effectiveFaultCount()).isEqualTo(3);
+  }
+
+  /** The step's request is slow, because its intent is logged only when the step is due. */
+  @Test
+  void crashWaitsUntilAStartedStepHasStoppedItsNode() {
+    startRun(planCrashOfFirstNode(5_500));
+    SimulatedMachine machine = fleet.getMachine("node-1");
+    run.scheduleInPhase(RunPhase.RUNNING, 4_990, () -> machine.getAgent().killProcess());
+
+    awaitOutcome(RunOutcome.Kind.VALID);
+
+    assertThat(incarnations)
+        .filteredOn(node -> node.name.equals("n1"))
+        .first()
+        .matches(node -> node.getExitCode() != SimulatedProcess.KILLED_EXIT_CODE);
   }
 }

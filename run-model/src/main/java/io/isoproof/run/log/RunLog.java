@@ -58,7 +58,18 @@ public final class RunLog {
 
   private List<VolumesChecked.StuckVolume> stuckVolumes = List.of();
   private final LoggedFaults faults = new LoggedFaults();
-  private final HealTimes healTimes = new HealTimes();
+  private final FaultTimes healTimes = new FaultTimes(FaultRecord::healedAtMillis);
+
+  /** A record of an early end may be a successor's, with the predecessor's wall-clock time. */
+  private final FaultTimes startTimes =
+      new FaultTimes(
+          fault ->
+              fault.state() == FaultState.APPLIED
+                      && fault.effective()
+                      && fault.earlyEnds().isEmpty()
+                  ? fault.computeStartMillis()
+                  : null);
+
   private final SortedMap<Integer, FaultSkipped> skippedFaultsById = new TreeMap<>();
   private final Map<List<?>, LogMatched> logMatchesByKey = new LinkedHashMap<>();
   private final Map<Integer, ClusterSwept> sweepsByClusterIndex = new HashMap<>();
@@ -134,11 +145,13 @@ public final class RunLog {
         progressTimeMillis = null;
         faults.addTakeover(start.faults());
         healTimes.addTakeover();
+        startTimes.addTakeover();
       }
       case ControlRecord.Checkpoint _ -> faults.addCheckpoint();
       case FaultRecord fault -> {
         faults.addRecord(fault);
         healTimes.addRecord(fault);
+        startTimes.addRecord(fault);
         if (finalStopStarted && fault.state() == FaultState.HEALED) {
           lateHealedTargets.addAll(fault.specification().targets());
         }
@@ -208,6 +221,7 @@ public final class RunLog {
             workloadStartMillis = sample.timeMillis() - sample.elapsedMillis();
           }
           healTimes.addSample(sample);
+          startTimes.addSample(sample);
           workloadMillis = sample.elapsedMillis();
           workloadSampleCount = samples.size();
         }
@@ -479,6 +493,11 @@ public final class RunLog {
    */
   public Optional<Long> findHealElapsedMillis(int faultId) {
     return healTimes.findElapsedMillis(faultId);
+  }
+
+  /** As {@link #findHealElapsedMillis}, for the request of a fault that had an effect. */
+  public Optional<Long> findStartElapsedMillis(int faultId) {
+    return startTimes.findElapsedMillis(faultId);
   }
 
   public List<VolumesChecked.StuckVolume> getStuckVolumes() {

@@ -1,5 +1,6 @@
 package io.isoproof.run.outcome;
 
+import io.isoproof.core.fault.FaultTypes;
 import io.isoproof.run.config.Quantities;
 import io.isoproof.run.config.TestConfiguration;
 import io.isoproof.run.log.FaultRecord;
@@ -98,8 +99,9 @@ record ClusterWorkload(
     long timeoutMillis = configuration.timeouts().computeHealTimeout().toMillis();
     Map<Integer, Long> recoveryEndByClusterNumber = new HashMap<>();
     List<PlannedFault> faults = new ArrayList<>();
-    for (ScheduledFault fault : configuration.generateSchedule()) {
+    for (ScheduledFault scheduled : configuration.generateSchedule()) {
       int id = faults.size() + 1;
+      ScheduledFault fault = rescheduleStep(scheduled, log.findStartElapsedMillis(id));
       int number = fault.specification().cluster();
       FaultRecord record = recordsById.get(id);
       if (record != null && fault.specification().role() == TargetRole.DATABASE) {
@@ -129,6 +131,15 @@ record ClusterWorkload(
                   : record.timing().applicationLatenessMillis()));
     }
     return faults;
+  }
+
+  /** A step of an upgrade waits for the previous one, and its lateness counts from then. */
+  private static ScheduledFault rescheduleStep(ScheduledFault fault, Optional<Long> startMillis) {
+    return startMillis
+        .filter(_ -> fault.specification().hasType(FaultTypes.UPGRADE))
+        .filter(millis -> millis - fault.startMillis() > WorkloadTimeline.RESOLUTION_MILLIS)
+        .map(millis -> new ScheduledFault(millis, fault.durationMillis(), fault.specification()))
+        .orElse(fault);
   }
 
   private static boolean isDelayedPastWorkload(

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.isoproof.agent.AgentCleanup;
 import io.isoproof.agent.fault.Fault;
 import io.isoproof.agent.fault.FaultStatus;
+import io.isoproof.agent.monitor.ExitFile;
 import io.isoproof.agent.os.Commands;
 import io.isoproof.agent.os.ProcessEntry;
 import io.isoproof.agent.os.ProcessSet;
@@ -315,6 +316,30 @@ class AgentRecoveryTest {
   void restartedAgentKillsAServerThatIsInNoRecord(Environment environment, @TempDir Path directory)
       throws Exception {
     verifyUnrecordedServerIsKilled(environment, directory, "foreground");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "LOCAL_WITHOUT_ROOT_OR_NFT")
+  void serverWhoseAgentDiesBeforeItsRecordIsAdopted(
+      Environment environment, @TempDir Path directory) throws Exception {
+    try (var agent = new AgentFixture(environment, directory, Map.of())) {
+      List<ProcessEntry> tree = restartWithoutRecord(agent, "foreground");
+      // The agent names the main process only after it has tried to write the record.
+      new ExitFile(agent.resolveRunFile("agents/n1/processes/n1.exits"))
+          .writeValue(ExitFile.Field.MAIN_PID, 0);
+
+      agent.startAgent();
+      agent.rejoinRun(1);
+      agent.call(new AgentRequest.StartNode("n1")); // It returns only after the recovery of n1.
+
+      assertThat(tree).allMatch(ProcessEntry::isAlive);
+      assertThat(agent.getProcess("n1").state()).isEqualTo(ProcessStatus.State.RUNNING);
+      assertThat(agent.getProcess("n1").pid()).isEqualTo(agent.queryNode("n1", "pid"));
+      agent.call(new AgentRequest.StopProcess("n1", Duration.ofSeconds(20)));
+      assertThat(tree).noneMatch(ProcessEntry::isAlive);
+      assertThat(agent.getProcess("n1").events().getLast().kind())
+          .isEqualTo(ProcessEvent.Kind.STOPPED);
+    }
   }
 
   @ParameterizedTest

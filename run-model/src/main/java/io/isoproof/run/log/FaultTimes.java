@@ -3,19 +3,27 @@ package io.isoproof.run.log;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts each heal's wall-clock time to the time since the workload's start. It uses an adjacent
- * sample of the same coordinator, because wall clocks differ and can step. Not thread-safe.
+ * Converts the wall-clock time of one event of each fault to the time since the workload's start.
+ * It uses an adjacent sample of the same coordinator, because wall clocks differ and can step. Not
+ * thread-safe.
  */
-final class HealTimes {
+final class FaultTimes {
+  private final Function<FaultRecord, @Nullable Long> wallMillisGetter;
   private final Map<Integer, Long> elapsedMillisByFaultId = new HashMap<>();
 
-  /** The heals that precede the current coordinator's first sample. */
+  /** The events that precede the current coordinator's first sample. */
   private final Map<Integer, Long> wallMillisByFaultId = new HashMap<>();
 
   private @Nullable MetricsSample lastSample;
+
+  /** {@code wallMillisGetter} returns null for a record that does not report the event. */
+  FaultTimes(Function<FaultRecord, @Nullable Long> wallMillisGetter) {
+    this.wallMillisGetter = wallMillisGetter;
+  }
 
   void addTakeover() {
     wallMillisByFaultId.clear();
@@ -23,9 +31,9 @@ final class HealTimes {
   }
 
   void addRecord(FaultRecord fault) {
-    Long healedAtMillis = fault.healedAtMillis();
-    if (healedAtMillis != null) {
-      wallMillisByFaultId.put(fault.id(), healedAtMillis);
+    Long wallMillis = wallMillisGetter.apply(fault);
+    if (wallMillis != null) {
+      wallMillisByFaultId.put(fault.id(), wallMillis);
       if (lastSample != null) {
         convertTimes(lastSample);
       }
