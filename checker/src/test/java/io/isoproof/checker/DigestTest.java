@@ -83,6 +83,30 @@ class DigestTest {
     recordLines(Collections.nCopies(1000, "ry").toArray(String[]::new));
     recordDigest(computeDigest());
     recordLines("sweep-pinned rx12");
+
+    assertValidWithFewRereads();
+  }
+
+  @Test
+  void lateAppendToTheOldestKeyRereadsFewBlocks() {
+    recordLines("ax1", "rx1");
+    recordLines(Collections.nCopies(1000, "ry").toArray(String[]::new));
+    recordDigest(computeDigest());
+    recordLines("ax2", "rx12", "sweep-pinned rx12 rz");
+
+    assertValidWithFewRereads();
+  }
+
+  @Test
+  void digestOfAKeyWithoutAppendsSurvivesItsFirstAppend() {
+    recordLines("aw1", "rw1", "rx");
+    recordDigest(computeDigest());
+    recordLines("ax1", "sweep-pinned rx1");
+
+    assertThat(checkRecording().verdict()).isEqualTo(Verdict.VALID);
+  }
+
+  private void assertValidWithFewRereads() {
     AtomicInteger rereadCount = new AtomicInteger();
 
     try (HistorySource history = openHistory()) {

@@ -6,48 +6,53 @@ import io.isoproof.checker.inference.archive.RangeTotals;
 import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.checker.inference.rules.InferenceContext;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.DigestFinder;
 import io.isoproof.history.digest.DigestRead;
-import io.isoproof.history.digest.KeyRanges;
 import io.isoproof.history.digest.ListDigest;
 import io.isoproof.history.digest.ListSum;
-import io.isoproof.history.digest.LongestReads;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 
 /**
  * Finds the lists that a history's digests denote. A digest that equals the running sum of its
- * range denotes the present version orders. Otherwise a later record has changed one of them, and
- * the earlier lists are read from the history. The pipeline's thread owns an instance.
+ * range denotes the present version orders. Otherwise a later record has changed some of them. The
+ * earlier lists are then predicted from the keys' states, and read from the history if the sum
+ * refutes that. The pipeline's thread owns an instance.
  */
 final class DigestResolver {
   private final HistorySource history;
   private final KeyPartitions keys;
   private final DigestFinder finder;
   private final AtomicLong firstSweepRank;
-  private final Map<Map<Integer, Long>, EarlierLists> earlierListsByBatchCounts = new HashMap<>();
+  private final Map<Map<Integer, Long>, LaterRows> laterRowsByBatchCounts = new HashMap<>();
 
-  /** For each digest that has matched, the sum of all of its range's keys at that time. */
-  private final IdentityHashMap<ListDigest, ListDigest> matchedTotals = new IdentityHashMap<>();
+  /** Every node repeats a digest, as the same object. */
+  private final IdentityHashMap<ListDigest, Match> matchesByDigest = new IdentityHashMap<>();
 
   private DigestCoverage coverage = new DigestCoverage(List.of());
   private long coveredTransactionCount;
 
   /**
-   * The longest reads, within some batch counts, of those {@code searchedKeys} that occur there.
+   * What a digest denotes, as in {@link DigestCoverage.Entry}. That holds while the sum of all of
+   * its range's keys equals {@code total}.
    */
-  private record EarlierLists(LongSet searchedKeys, Long2ObjectMap<long[]> listsByKey) {}
+  private record Match(ListDigest total, LongSet laterKeys, Long2ObjectMap<long[]> earlierLists) {}
+
+  /** The present sums of all keys in the range of {@code digest}, and of those that it includes. */
+  private record Candidate(ListDigest digest, ListSum total, ListSum includedSum) {}
 
   DigestResolver(InferenceContext context, KeyPartitions keys) {
     history = context.history();
@@ -75,145 +80,114 @@ final class DigestResolver {
 
   private DigestCoverage matchDigests(List<DigestRead> reads) {
     RangeTotals totals = reads.isEmpty() ? new RangeTotals() : keys.sumLongestReads();
-    List<DigestCoverage.Entry> entries = new ArrayList<>();
-    List<DigestRead> outdatedReads = new ArrayList<>();
-    IdentityHashMap<ListDigest, Boolean> matchesByDigest = matchFirstDigests(reads, totals);
-    for (DigestRead read : reads) {
-      var entry = new DigestCoverage.Entry(read, LongSet.of(), Long2ObjectMaps.emptyMap());
-      if (matchesByDigest.computeIfAbsent(read.digest(), _ -> matchesDigest(entry, totals))) {
-        entries.add(entry);
-      } else {
-        outdatedReads.add(read);
+    matchesByDigest
+        .values()
+        .removeIf(match -> !totals.getSum(match.total().firstKey()).matchesDigest(match.total()));
+    List<DigestRead> unmatchedReads =
+        reads.stream().filter(read -> !matchesByDigest.containsKey(read.digest())).toList();
+    for (List<DigestRead> group : DigestRead.groupByBatchCounts(unmatchedReads)) {
+      List<Candidate> outdated = createCandidates(group, totals);
+      outdated.removeIf(each -> tryMatch(each, LongSet.of(), Long2ObjectMaps.emptyMap()));
+      if (!outdated.isEmpty()) {
+        matchEarlierLists(outdated, group.getFirst().batchCounts());
       }
     }
-    for (List<DigestRead> group : DigestRead.groupByBatchCounts(outdatedReads)) {
-      resolveLaterKeys(group).stream()
-          .filter(entry -> matchesDigest(entry, totals))
-          .forEach(entries::add);
+    List<DigestCoverage.Entry> entries = new ArrayList<>();
+    for (DigestRead read : reads) {
+      Match match = matchesByDigest.get(read.digest());
+      if (match != null) {
+        entries.add(new DigestCoverage.Entry(read, match.laterKeys(), match.earlierLists()));
+      }
     }
     return new DigestCoverage(entries);
   }
 
-  /**
-   * Returns whether the first digest of each range denotes the present version orders. Every node
-   * repeats it, as the same object. A match lasts while the sum of its whole range is unchanged.
-   */
-  private IdentityHashMap<ListDigest, Boolean> matchFirstDigests(
-      List<DigestRead> reads, RangeTotals totals) {
-    Map<Long, ListDigest> digestsByRange = new HashMap<>();
-    reads.forEach(read -> digestsByRange.putIfAbsent(read.digest().firstKey(), read.digest()));
-    IdentityHashMap<ListDigest, Boolean> matches = new IdentityHashMap<>();
-    List<ListDigest> unmatched = new ArrayList<>();
-    for (ListDigest digest : digestsByRange.values()) {
-      ListDigest matchedTotal = matchedTotals.get(digest);
-      if (matchedTotal != null && totals.getSum(digest.firstKey()).matchesDigest(matchedTotal)) {
-        matches.put(digest, true);
-      } else {
-        unmatched.add(digest);
-      }
-    }
-    RangeTotals included =
+  /** Returns a candidate for each distinct digest. The first ones of all ranges share one pass. */
+  private List<Candidate> createCandidates(List<DigestRead> reads, RangeTotals totals) {
+    Map<Long, ListDigest> firstDigests = new HashMap<>();
+    reads.forEach(read -> firstDigests.putIfAbsent(read.digest().firstKey(), read.digest()));
+    RangeTotals excluded =
         keys.subtractLongestReads(
-            unmatched.stream()
+            firstDigests.values().stream()
                 .flatMapToLong(digest -> digest.excludedKeys().stream().mapToLong(key -> key)));
-    included.addTotals(totals);
-    for (ListDigest digest : unmatched) {
-      boolean isMatch = included.getSum(digest.firstKey()).matchesDigest(digest);
-      matches.put(digest, isMatch);
-      if (isMatch) {
-        matchedTotals.put(
-            digest, totals.getSum(digest.firstKey()).createDigest(digest.firstKey(), List.of()));
+    Set<ListDigest> digests = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<Candidate> candidates = new ArrayList<>();
+    for (DigestRead read : reads) {
+      ListDigest digest = read.digest();
+      if (!digests.add(digest)) {
+        continue;
       }
+      ListSum includedSum = new ListSum();
+      includedSum.addSum(totals.getSum(digest.firstKey()));
+      if (digest.equals(firstDigests.get(digest.firstKey()))) {
+        includedSum.addSum(excluded.getSum(digest.firstKey()));
+      } else {
+        digest.excludedKeys().forEach(key -> keys.subtractLongestRead(key, includedSum));
+      }
+      candidates.add(new Candidate(digest, totals.getSum(digest.firstKey()), includedSum));
     }
-    return matches;
+    return candidates;
   }
 
-  private boolean matchesDigest(DigestCoverage.Entry entry, RangeTotals totals) {
-    ListDigest digest = entry.read().digest();
-    ListSum sum = new ListSum();
-    sum.addSum(totals.getSum(digest.firstKey()));
-    for (long key : digest.excludedKeys()) {
-      keys.subtractLongestRead(key, sum);
+  private void matchEarlierLists(List<Candidate> outdated, Map<Integer, Long> batchCounts) {
+    LaterRows rows =
+        laterRowsByBatchCounts.computeIfAbsent(
+            batchCounts, _ -> new LaterRows(history, batchCounts));
+    rows.addNewBlocks();
+    Long2ObjectMap<LongSet> keysByRange =
+        rows.listKeysByRange(outdated.stream().mapToLong(each -> each.digest().firstKey()));
+    outdated.removeIf(each -> tryPredictedLists(each, streamLaterKeys(each, keysByRange), rows));
+    Long2ObjectMap<long[]> earlierLists =
+        rows.readEarlierLists(
+            outdated.stream().flatMapToLong(each -> streamLaterKeys(each, keysByRange)),
+            key -> keys.loadState(0, key),
+            firstSweepRank.get());
+    for (Candidate candidate : outdated) {
+      tryMatch(
+          candidate, LongOpenHashSet.toSet(streamLaterKeys(candidate, keysByRange)), earlierLists);
     }
-    for (long key : entry.laterKeys()) {
-      keys.subtractLongestRead(key, sum);
-      if (entry.earlierLists().containsKey(key)) {
-        sum.addList(key, entry.earlierLists().get(key));
-      }
-    }
-    return sum.matchesDigest(digest);
   }
 
-  /** Returns an entry for each of {@code outdated}, which have the same batch counts. */
-  private List<DigestCoverage.Entry> resolveLaterKeys(List<DigestRead> outdated) {
-    Map<Integer, Long> batchCounts = outdated.getFirst().batchCounts();
-    Map<Long, LongSet> laterKeysByRange = new HashMap<>();
-    outdated.forEach(read -> laterKeysByRange.put(read.digest().firstKey(), new LongOpenHashSet()));
-    int firstLaterBlock = collectLaterKeys(batchCounts, laterKeysByRange);
-    EarlierLists earlier =
-        earlierListsByBatchCounts.computeIfAbsent(
-            batchCounts,
-            _ -> new EarlierLists(new LongOpenHashSet(), new Long2ObjectOpenHashMap<>()));
-    LongSet unsearchedKeys = new LongOpenHashSet();
-    List<DigestCoverage.Entry> entries = new ArrayList<>();
-    for (DigestRead read : outdated) {
-      LongSet laterKeys =
-          LongOpenHashSet.toSet(
-              requireNonNull(laterKeysByRange.get(read.digest().firstKey()))
-                  .longStream()
-                  .filter(read.digest()::includesKey));
-      laterKeys.longStream().filter(earlier.searchedKeys()::add).forEach(unsearchedKeys::add);
-      entries.add(new DigestCoverage.Entry(read, laterKeys, earlier.listsByKey()));
-    }
-    earlier.listsByKey().putAll(readEarlierLists(batchCounts, unsearchedKeys, firstLaterBlock));
-    return entries;
+  private static LongStream streamLaterKeys(
+      Candidate candidate, Long2ObjectMap<LongSet> keysByRange) {
+    return requireNonNull(keysByRange.get(candidate.digest().firstKey()))
+        .longStream()
+        .filter(candidate.digest()::includesKey);
   }
 
-  /**
-   * Adds each key that a row after {@code batchCounts} names to its range's set, if it has one.
-   * Returns the first block with such a row.
-   */
-  private int collectLaterKeys(Map<Integer, Long> batchCounts, Map<Long, LongSet> keysByRange) {
-    int firstLaterBlock = history.getBlockCount();
-    TransactionBlock block = new TransactionBlock();
-    for (int blockIndex = 0; blockIndex < history.getBlockCount(); blockIndex++) {
-      int[] rows = history.selectRowsAfter(blockIndex, batchCounts).stream().toArray();
-      if (rows.length > 0) {
-        history.readOperations(blockIndex, block);
-        firstLaterBlock = Math.min(firstLaterBlock, blockIndex);
-      }
-      for (int row : rows) {
-        int[] offsets = block.getOperationOffsets();
-        for (int operation = offsets[row]; operation < offsets[row + 1]; operation++) {
-          long key = block.getKeys()[block.getKeyIndexes()[operation]];
-          LongSet rangeKeys = keysByRange.get(KeyRanges.findFirstKey(key));
-          if (rangeKeys != null) {
-            rangeKeys.add(key);
-          }
+  private boolean tryPredictedLists(Candidate candidate, LongStream laterKeys, LaterRows rows) {
+    LongSet changedKeys = new LongOpenHashSet();
+    Long2ObjectMap<long[]> earlierLists = new Long2ObjectOpenHashMap<>();
+    for (long key : laterKeys.toArray()) {
+      KeyState state = keys.loadState(0, key);
+      int length = rows.predictEarlierLength(state);
+      if (length < state.length) {
+        changedKeys.add(key);
+        if (length >= 0) {
+          earlierLists.put(key, Arrays.copyOf(state.copyOrder(), length));
         }
       }
     }
-    return firstLaterBlock;
+    return tryMatch(candidate, changedKeys, earlierLists);
   }
 
-  /** Reads the blocks that can hold the longest earlier read of one of {@code selectedKeys}. */
-  private Long2ObjectMap<long[]> readEarlierLists(
-      Map<Integer, Long> batchCounts, LongSet selectedKeys, int firstLaterBlock) {
-    long tailRank = Math.min(history.getBlockBase(firstLaterBlock), firstSweepRank.get());
-    BitSet blockIndexes = new BitSet();
-    for (long key : selectedKeys) {
-      KeyState state = keys.loadState(0, key);
-      long reader =
-          state.workloadRead == 0 ? state.firstRank : KeyState.getReadRank(state.workloadRead);
-      // Before the tail, the state knows the longest read, unless the tail has replaced that.
-      boolean isLongest =
-          reader < tailRank && (state.ordered || state.conflictingReader >= tailRank);
-      blockIndexes.set(history.findBlockIndex(reader));
-      blockIndexes.set(
-          history.findBlockIndex(isLongest ? tailRank : state.firstRank), history.getBlockCount());
+  /** Records the match, and returns true, if the sum confirms the lists of {@code laterKeys}. */
+  private boolean tryMatch(
+      Candidate candidate, LongSet laterKeys, Long2ObjectMap<long[]> earlierLists) {
+    ListSum sum = new ListSum();
+    sum.addSum(candidate.includedSum());
+    for (long key : laterKeys) {
+      keys.subtractLongestRead(key, sum);
+      if (earlierLists.containsKey(key)) {
+        sum.addList(key, earlierLists.get(key));
+      }
     }
-    LongestReads longestReads = new LongestReads(history, batchCounts, selectedKeys::contains);
-    blockIndexes.stream().forEach(longestReads::addBlock);
-    return longestReads.takeLists();
+    ListDigest digest = candidate.digest();
+    if (!sum.matchesDigest(digest)) {
+      return false;
+    }
+    ListDigest total = candidate.total().createDigest(digest.firstKey(), List.of());
+    matchesByDigest.put(digest, new Match(total, laterKeys, earlierLists));
+    return true;
   }
 }

@@ -333,9 +333,11 @@ public final class Inference {
 
   /**
    * Call this when the workload has ended. It archives the last keys, so that no later step visits
-   * them, and reads those of dead workers' open invocations into the page cache.
+   * them, and reads those of dead workers' open invocations into the page cache. From now on,
+   * the heap gains little, and a full collection would delay the verdict by a second.
    */
   public void prepareForEnd() {
+    heapLimiter.removeLimit();
     keys.visitPartitions((worker, partition) -> partition.archiveCompleteKeys(worker.archive));
     streamOpenKeys().forEach(key -> keys.loadState(0, key));
   }
@@ -462,11 +464,12 @@ public final class Inference {
   }
 
   private void retimeBlock(int blockIndex, InferenceWorker worker) {
-    long baseRank = history.getBlockBase(blockIndex);
-    history.readTimes(blockIndex, worker.block);
-    endRanges.storeRange(blockIndex, worker.block);
     if (settings.orderScope() == OrderScope.REALTIME) {
-      timeline.replaceBlock(worker.block, baseRank, worker.timePageBuilder);
+      history.readTimes(blockIndex, worker.block);
+      endRanges.storeRange(blockIndex, worker.block);
+      timeline.replaceBlock(worker.block, history.getBlockBase(blockIndex), worker.timePageBuilder);
+    } else {
+      endRanges.removeRange(blockIndex);
     }
   }
 

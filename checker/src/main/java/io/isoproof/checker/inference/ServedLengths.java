@@ -3,9 +3,6 @@ package io.isoproof.checker.inference;
 import io.isoproof.checker.inference.key.KeyState;
 import io.isoproof.checker.inference.rules.InferenceContext;
 import io.isoproof.history.HistorySource;
-import io.isoproof.history.MicroOperation;
-import io.isoproof.history.Outcome;
-import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.SweepKind;
 import io.isoproof.history.TransactionBlock;
 import io.isoproof.history.digest.KeyRanges;
@@ -15,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +23,7 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what each node last returned to the sweep for some keys. The history has those reads even
@@ -32,6 +31,9 @@ import java.util.stream.IntStream;
  * thread owns an instance.
  */
 final class ServedLengths {
+  /** Nearly all of the sweep's keys are absent, which a sparse table shows at the first slot. */
+  private static final float SPARSE_LOAD_FACTOR = 0.1f;
+
   private final HistorySource history;
   private final LongFunction<KeyState> stateLoader;
   private final Map<Integer, ClusterLengths> lengthsByCluster = new HashMap<>();
@@ -40,7 +42,7 @@ final class ServedLengths {
   private final Map<Long, LongSet> ignoredValuesByKey;
 
   /** The index of each key among the entries of its cluster. */
-  private final Long2IntMap indexesByKey = new Long2IntOpenHashMap();
+  private final Long2IntMap indexesByKey = new Long2IntOpenHashMap(16, SPARSE_LOAD_FACTOR);
 
   private final NavigableMap<Long, DigestCoverage.Entry> digestsByRank = new TreeMap<>();
   private final Map<Long, List<Long>> keysByRange;
@@ -137,64 +139,71 @@ final class ServedLengths {
   }
 
   private void addBlock(int blockIndex, TransactionBlock block) {
+    List<@Nullable String> nodes = history.readNodesAndWallTimes(blockIndex, block);
     history.readOperations(blockIndex, block);
-    long baseRank = history.getBlockBase(blockIndex);
-    List<Integer> rows =
-        IntStream.range(0, block.getRowCount())
-            .filter(row -> digestsByRank.containsKey(baseRank + row) || isSelected(block, row))
-            .boxed()
-            .toList();
-    List<RecordedTransaction> transactions =
-        rows.isEmpty() ? List.of() : history.readRows(blockIndex, rows, block);
-    for (int index = 0; index < rows.size(); index++) {
-      addTransaction(baseRank + rows.get(index), transactions.get(index));
-    }
-  }
-
-  /** Selects the sweep's transactions. Its probe is an unmarked transaction of one append. */
-  private boolean isSelected(TransactionBlock block, int row) {
-    int[] offsets = block.getOperationOffsets();
-    return (block.getSweepKind(row) != SweepKind.NONE || offsets[row + 1] - offsets[row] == 1)
-        && IntStream.range(offsets[row], offsets[row + 1])
-            .anyMatch(
-                operation ->
-                    indexesByKey.containsKey(block.getKeys()[block.getKeyIndexes()[operation]]));
-  }
-
-  private void addTransaction(long rank, RecordedTransaction transaction) {
-    String node = transaction.node();
-    boolean isNodeRead =
-        transaction.outcome() == Outcome.OK
-            && (transaction.sweepKind() == SweepKind.PINNED
-                || transaction.sweepKind() == SweepKind.ROUTED);
-    DigestCoverage.Entry digest = digestsByRank.get(rank);
-    if (digest != null && node != null) {
-      for (long key : keysByRange.getOrDefault(digest.read().digest().firstKey(), List.of())) {
-        if (digest.coversKey(key)) {
-          setLength(node, key, digest.getListLength(stateLoader.apply(key)));
-        }
+    BitSet selectedKeyIndexes = new BitSet();
+    for (int keyIndex = 0; keyIndex < block.getKeyCount(); keyIndex++) {
+      if (indexesByKey.containsKey(block.getKeys()[keyIndex])) {
+        selectedKeyIndexes.set(keyIndex);
       }
     }
-    for (MicroOperation operation : transaction.microOperations()) {
-      if (!indexesByKey.containsKey(operation.key())) {
+    long baseRank = history.getBlockBase(blockIndex);
+    int[] offsets = block.getOperationOffsets();
+    for (int row = 0; row < block.getRowCount(); row++) {
+      String node = nodes.get(row);
+      DigestCoverage.Entry digest = digestsByRank.get(baseRank + row);
+      if (digest != null && node != null) {
+        addDigest(digest, node);
+      }
+      // The sweep's probe is an unmarked transaction of one append.
+      if (block.getSweepKind(row) != SweepKind.NONE || offsets[row + 1] - offsets[row] == 1) {
+        addRow(block, row, node, selectedKeyIndexes);
+      }
+    }
+  }
+
+  private void addDigest(DigestCoverage.Entry digest, String node) {
+    for (long key : keysByRange.getOrDefault(digest.read().digest().firstKey(), List.of())) {
+      if (digest.coversKey(key)) {
+        setLength(node, key, digest.getListLength(stateLoader.apply(key)));
+      }
+    }
+  }
+
+  private void addRow(
+      TransactionBlock block, int row, @Nullable String node, BitSet selectedKeyIndexes) {
+    boolean isOk = block.getOutcomes()[row] == TransactionBlock.OK;
+    SweepKind sweepKind = block.getSweepKind(row);
+    boolean isNodeRead = isOk && (sweepKind == SweepKind.PINNED || sweepKind == SweepKind.ROUTED);
+    int[] offsets = block.getOperationOffsets();
+    for (int operation = offsets[row]; operation < offsets[row + 1]; operation++) {
+      int keyIndex = block.getKeyIndexes()[operation];
+      if (!selectedKeyIndexes.get(keyIndex)) {
         continue;
       }
-      if (operation instanceof MicroOperation.Append append) {
-        addAppend(append, transaction.outcome());
-      } else if (isNodeRead
-          && node != null
-          && operation instanceof MicroOperation.Read read
-          && read.values() != null) {
-        LongSet ignoredValues = ignoredValuesByKey.getOrDefault(read.key(), LongSet.of());
-        setLength(
-            node,
-            read.key(),
-            (int)
-                read.values().stream()
-                    .filter(value -> !ignoredValues.contains((long) value))
-                    .count());
+      long key = block.getKeys()[keyIndex];
+      long argument = block.getArguments()[operation];
+      byte kind = block.getKinds()[operation];
+      if (kind == TransactionBlock.APPEND && (isOk || isSwept(key, argument))) {
+        addAppend(key);
+      } else if (kind == TransactionBlock.READ && isNodeRead && node != null) {
+        setLength(node, key, countElements(key, block.getElements(), argument));
       }
     }
+  }
+
+  /** Returns the length of the list at {@code readRange}, without {@link #ignoredValuesByKey}. */
+  private int countElements(long key, long[] elements, long readRange) {
+    LongSet ignoredValues = ignoredValuesByKey.get(key);
+    int length = TransactionBlock.getReadLength(readRange);
+    if (ignoredValues == null || length == 0) {
+      return length;
+    }
+    int offset = TransactionBlock.getReadOffset(readRange);
+    return (int)
+        Arrays.stream(elements, offset, offset + length)
+            .filter(value -> !ignoredValues.contains(value))
+            .count();
   }
 
   private void setLength(String node, long key, int length) {
@@ -213,19 +222,17 @@ final class ServedLengths {
   }
 
   /** An append of the sweep is no evidence against a node that was read before it. */
-  private void addAppend(MicroOperation.Append append, Outcome outcome) {
-    if (outcome == Outcome.OK || isSwept(append)) {
-      int index = indexesByKey.get(append.key());
-      ClusterLengths cluster = getLengths(KeyRanges.findCluster(append.key()));
-      for (int[] lengths : cluster.lengthsByNode().values()) {
-        lengths[index] += cluster.isIncomplete(lengths, index) ? 1 : 0;
-      }
+  private void addAppend(long key) {
+    int index = indexesByKey.get(key);
+    ClusterLengths cluster = getLengths(KeyRanges.findCluster(key));
+    for (int[] lengths : cluster.lengthsByNode().values()) {
+      lengths[index] += cluster.isIncomplete(lengths, index) ? 1 : 0;
     }
   }
 
-  private boolean isSwept(MicroOperation.Append append) {
-    KeyState state = stateLoader.apply(append.key());
-    int element = state.elements.findElement(append.value());
+  private boolean isSwept(long key, long value) {
+    KeyState state = stateLoader.apply(key);
+    int element = state.elements.findElement(value);
     return element >= 0 && state.isSwept(element);
   }
 }

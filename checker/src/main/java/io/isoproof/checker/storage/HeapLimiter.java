@@ -12,11 +12,16 @@ import java.lang.management.MemoryType;
 public final class HeapLimiter {
   private static final long MIN_LIMIT_BYTES = 384L << 20;
 
-  private final long limitBytes;
+  private long limitBytes;
   private long liveBytes;
 
   public HeapLimiter(long limitBytes) {
     this.limitBytes = Math.max(limitBytes, MIN_LIMIT_BYTES);
+  }
+
+  /** Leaves all further collections to the JVM. */
+  public void removeLimit() {
+    limitBytes = Long.MAX_VALUE;
   }
 
   public void enforceLimit() {

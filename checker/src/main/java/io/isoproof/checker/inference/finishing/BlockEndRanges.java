@@ -35,6 +35,11 @@ public final class BlockEndRanges {
     ranges.put(blockIndex, computeRange(block));
   }
 
+  /** Forgets the range of a block whose times have changed. */
+  public void removeRange(int blockIndex) {
+    ranges.remove(blockIndex);
+  }
+
   private static Range computeRange(TransactionBlock block) {
     long minEnd = Long.MAX_VALUE;
     long maxEnd = Long.MIN_VALUE;
