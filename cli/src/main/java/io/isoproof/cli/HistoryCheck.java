@@ -43,7 +43,7 @@ record HistoryCheck(
   /** Returns the options with which a run of {@code configuration} is checked. */
   static CheckOptions createOptions(TestConfiguration configuration) {
     return CheckOptions.forModels(configuration.consistencyModels())
-        .withAllModels(true)
+        .withAllModels(!configuration.skipsOtherModels())
         .withKnownPatterns(configuration.listKnownPatterns());
   }
 

@@ -117,6 +117,7 @@ class TestFileFormatterTest {
         parseTest(
             """
             fail-fast: true
+            all-models: false
             fleet: {coordinators: ['[::1]:7000'], credentials: ., agents: 4, join-timeout: 9s}
             recording: {recorders: 3}
             database:
@@ -142,6 +143,7 @@ class TestFileFormatterTest {
         .isEqualTo(original.localSettings());
     assertThat(copy.configuration().recording()).isEqualTo(original.configuration().recording());
     assertThat(copy.configuration().failFast()).isFalse();
+    assertThat(copy.configuration().skipsOtherModels()).isTrue();
     assertThat(copy.configuration().duration()).hasSeconds(7);
     assertThat(copy.configuration().database().nodeCount()).isEqualTo(2);
     assertThat(copy.configuration().workload().options().shapes()).hasSize(1);

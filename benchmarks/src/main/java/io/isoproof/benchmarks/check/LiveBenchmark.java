@@ -101,6 +101,12 @@ public final class LiveBenchmark implements Callable<Integer> {
       description = "With --shapes, the lost updates in the first cluster.")
   private int lostUpdateCount = 1;
 
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Without --run, a setting of the check, such as all-models=false.")
+  private Map<String, String> settings = new HashMap<>();
+
   @Option(names = "--workload-seconds", description = "The time in which the workload is replayed.")
   private int workloadSeconds = 10;
 
@@ -189,6 +195,7 @@ public final class LiveBenchmark implements Callable<Integer> {
         values.put("workload.shapes", shapes);
       }
     }
+    values.putAll(settings);
     TestFileParser parser = new TestFileParser();
     values.forEach((path, value) -> parser.addOverride(path, path, value.toString()));
     return parser.parseTestFile(null).configuration();
@@ -296,7 +303,8 @@ public final class LiveBenchmark implements Callable<Integer> {
   private static CheckResult compareWithColdCheck(TestConfiguration configuration, Path run)
       throws IOException {
     CheckOptions options =
-        CheckOptions.forModels(configuration.consistencyModels()).withAllModels(true);
+        CheckOptions.forModels(configuration.consistencyModels())
+            .withAllModels(!configuration.skipsOtherModels());
     try (RunHistory history = RunHistory.open(run)) {
       RunLog log = RunLog.readFromHistory(history);
       CheckResult result =

@@ -28,7 +28,8 @@ final class DigestCoverage {
    * A digest whose sum is confirmed. It denotes the version order of each key that it includes,
    * except for {@code laterKeys}.
    *
-   * @param laterKeys at least the keys whose longest read a record after the digest's batches changed
+   * @param laterKeys at least the keys whose longest read a record after the digest's batches
+   *     changed
    * @param earlierLists what the digest denotes for those of them that its batches name too
    */
   record Entry(DigestRead read, LongSet laterKeys, Long2ObjectMap<long[]> earlierLists) {

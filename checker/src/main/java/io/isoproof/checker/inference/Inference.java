@@ -333,8 +333,8 @@ public final class Inference {
 
   /**
    * Call this when the workload has ended. It archives the last keys, so that no later step visits
-   * them, and reads those of dead workers' open invocations into the page cache. From now on,
-   * the heap gains little, and a full collection would delay the verdict by a second.
+   * them, and reads those of dead workers' open invocations into the page cache. From now on, the
+   * heap gains little, and a full collection would delay the verdict by a second.
    */
   public void prepareForEnd() {
     heapLimiter.removeLimit();

@@ -52,7 +52,8 @@ public record CellConfiguration(
         run.health(),
         run.maxLostCount(),
         run.launch(),
-        run.knownAnomalies());
+        run.knownAnomalies(),
+        run.skipsOtherModels());
   }
 
   private WorkloadSection selectWorkload() {

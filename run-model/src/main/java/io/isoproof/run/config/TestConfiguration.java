@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param sweepAllNodes whether the sweep reads every key on every node, not only the recent keys
  * @param failFast whether the first proven anomaly that is not known ends the workload
  * @param maxLostCount {@code fleet.max-lost}, or null for its default
+ * @param skipsOtherModels whether the check gives a verdict only for {@code consistencyModels}
  */
 public record TestConfiguration(
     String name,
@@ -46,7 +47,8 @@ public record TestConfiguration(
     HealthSection health,
     @Nullable Integer maxLostCount,
     RunLaunch launch,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<KnownAnomaly> knownAnomalies) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<KnownAnomaly> knownAnomalies,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean skipsOtherModels) {
   public static final String CHECKER_NAME = "checker";
   public static final String COORDINATOR_NAME = "coordinator";
   static final String RECORDER_PREFIX = "r";
@@ -90,7 +92,8 @@ public record TestConfiguration(
         health,
         maxLostCount,
         RunLaunch.UNKNOWN,
-        List.of());
+        List.of(),
+        false);
   }
 
   /**
@@ -278,15 +281,19 @@ public record TestConfiguration(
   }
 
   public TestConfiguration withFaults(ScheduleOptions newFaults) {
-    return withSections(newFaults, timeouts, launch, knownAnomalies);
+    return withSections(newFaults, timeouts, launch, knownAnomalies, skipsOtherModels);
   }
 
   public TestConfiguration withLaunch(RunLaunch newLaunch) {
-    return withSections(faults, timeouts, newLaunch, knownAnomalies);
+    return withSections(faults, timeouts, newLaunch, knownAnomalies, skipsOtherModels);
   }
 
   public TestConfiguration withKnownAnomalies(List<KnownAnomaly> declarations) {
-    return withSections(faults, timeouts, launch, declarations);
+    return withSections(faults, timeouts, launch, declarations, skipsOtherModels);
+  }
+
+  public TestConfiguration withAllModels(boolean allModels) {
+    return withSections(faults, timeouts, launch, knownAnomalies, !allModels);
   }
 
   /** Returns the distinct patterns of {@code knownAnomalies}, for the checker. */
@@ -308,14 +315,16 @@ public record TestConfiguration(
             timeouts.reread(),
             checkTimeout),
         launch,
-        knownAnomalies);
+        knownAnomalies,
+        skipsOtherModels);
   }
 
   private TestConfiguration withSections(
       ScheduleOptions newFaults,
       Timeouts newTimeouts,
       RunLaunch newLaunch,
-      List<KnownAnomaly> declarations) {
+      List<KnownAnomaly> declarations,
+      boolean newSkipsOtherModels) {
     return new TestConfiguration(
         name,
         duration,
@@ -332,7 +341,8 @@ public record TestConfiguration(
         health,
         maxLostCount,
         newLaunch,
-        declarations);
+        declarations,
+        newSkipsOtherModels);
   }
 
   /** Returns how many of the machines that have nodes a run may lose, and still pass. */

@@ -153,6 +153,9 @@ public final class TestFileFormatter {
     addLine("duration: " + Quantities.formatDuration(extent.duration));
     addLine("seed: " + configuration.seed());
     addLine("consistency-models: " + configuration.consistencyModels());
+    if (configuration.skipsOtherModels()) {
+      addLine("all-models: false");
+    }
     addLine("durability: " + configuration.durability());
     addLine("sweep-all-nodes: " + configuration.sweepAllNodes());
     addLine("fail-fast: " + (configuration.failFast() && !isRerun));

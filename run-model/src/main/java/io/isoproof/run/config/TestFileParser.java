@@ -42,6 +42,7 @@ public final class TestFileParser {
           "duration",
           "seed",
           "consistency-models",
+          "all-models",
           "durability",
           "sweep-all-nodes",
           "sweep-list-limit", // Ignored. Test files of an earlier release may have it.
@@ -274,6 +275,10 @@ public final class TestFileParser {
                 .findValue("max-lost")
                 .map(value -> value.asInteger(0, 100_000))
                 .orElse(null))
+        // False shortens the verdict of a checker on one core, which then needs no real-time
+        // order for a weaker model. The report then lacks the other models
+        // (journal/cell-verdict.md).
+        .withAllModels(root.getBoolean("all-models", true))
         .withKnownAnomalies(
             new KnownAnomalyParser(models, catalog.listTypes()).parseDeclarations(root));
   }

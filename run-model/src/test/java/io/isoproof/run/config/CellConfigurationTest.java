@@ -54,6 +54,16 @@ class CellConfigurationTest {
   }
 
   @Test
+  void cellsSkipOtherModelsOnlyIfTheTestFileSaysSo() {
+    TestConfiguration run =
+        FakePlugin.createConfiguration(
+            "all-models=false", "database.clusters=11", "workload.workers=110");
+
+    assertThat(divideRun(run)).allMatch(TestConfiguration::skipsOtherModels);
+    assertThat(divideRun(createRun("none"))).noneMatch(TestConfiguration::skipsOtherModels);
+  }
+
+  @Test
   void workloadIsDividedByClusters() {
     List<TestConfiguration> cells = divideRun(createRun("none"));
 
