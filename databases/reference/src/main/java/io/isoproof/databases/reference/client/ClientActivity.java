@@ -7,16 +7,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counts a process's clients, and delays a request while most of them are idle. Their rate is then
  * limited by the workload and not by the latency, and a log entry costs the nodes as much as a
- * hundred transactions (journal/transaction-cost.md). Thread-safe.
+ * hundred transactions (journal/transaction-cost.md). With many clients, those whose request is
+ * sent count as idle, so that slow replies do not cause more requests (journal/packed-machines.md).
+ * Thread-safe.
  */
 final class ClientActivity {
   private static final int CLIENTS_PER_BUSY_CLIENT = 4;
+  private static final int MANY_CLIENTS = 250;
   private static final long DELAY_NANOS_PER_CLIENT = 40_000;
   private static final long MIN_DELAY_NANOS = 2_000_000;
   private static final long MAX_DELAY_NANOS = 25_000_000;
 
   private final AtomicInteger openCount = new AtomicInteger();
   private final AtomicInteger busyCount = new AtomicInteger();
+  private final AtomicInteger queuedCount = new AtomicInteger();
   private volatile @Nullable Thread delayedThread;
 
   void addClient() {
@@ -29,10 +33,18 @@ final class ClientActivity {
 
   void beginStep() {
     busyCount.incrementAndGet();
+  }
+
+  void addQueuedStep() {
+    queuedCount.incrementAndGet();
     Thread thread = delayedThread;
     if (thread != null && !isMostlyIdle()) {
       LockSupport.unpark(thread);
     }
+  }
+
+  void removeQueuedSteps(int stepCount) {
+    queuedCount.addAndGet(-stepCount);
   }
 
   void endStep() {
@@ -61,6 +73,8 @@ final class ClientActivity {
   }
 
   private boolean isMostlyIdle() {
-    return CLIENTS_PER_BUSY_CLIENT * busyCount.get() < openCount.get();
+    int clientCount = openCount.get();
+    AtomicInteger count = clientCount < MANY_CLIENTS ? busyCount : queuedCount;
+    return CLIENTS_PER_BUSY_CLIENT * count.get() < clientCount;
   }
 }

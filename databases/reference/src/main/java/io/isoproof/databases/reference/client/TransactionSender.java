@@ -32,6 +32,9 @@ final class TransactionSender implements AutoCloseable {
   private final LatencyLog roundTrips = new LatencyLog("Round trips of requests");
   private final Thread thread;
 
+  /** Whether the last request had no room for further transactions. Owned by {@link #thread}. */
+  private boolean wasRequestFull;
+
   TransactionSender(LeaderLocator locator) {
     this.locator = locator;
     thread = Thread.ofVirtual().name("reference-sender").start(this::sendRequests);
@@ -43,6 +46,7 @@ final class TransactionSender implements AutoCloseable {
 
   void enqueueTransaction(PendingTransaction transaction) {
     queue.add(transaction);
+    activity.addQueuedStep();
   }
 
   @Override
@@ -79,8 +83,10 @@ final class TransactionSender implements AutoCloseable {
       Thread.sleep(Duration.ofNanos(pacingNanos));
       return;
     }
-    activity.awaitBusyClients(
-        Math.min(activity.computeMaxDelayNanos(), (long) (timeout.toNanos() * MAX_DELAY_FRACTION)));
+    if (!wasRequestFull) {
+      activity.awaitBusyClients(
+          Math.min(activity.computeMaxDelayNanos(), (long) (timeout.toNanos() * MAX_DELAY_FRACTION)));
+    }
     // Lets the runnable workers add their transactions to the same request.
     Thread.yield();
   }
@@ -96,14 +102,16 @@ final class TransactionSender implements AutoCloseable {
   private CountDownLatch sendRequest(NodeConnection leader, PendingTransaction first) {
     List<PendingTransaction> transactions = new ArrayList<>();
     ByteBuf body = Unpooled.buffer(INITIAL_REQUEST_CAPACITY);
-    PendingTransaction next = first;
-    while (next != null) {
+    int dequeuedCount = 0;
+    for (PendingTransaction next = first; next != null; dequeuedCount++) {
       if (next.markSent(leader.getNode())) {
         transactions.add(next);
         TransactionCodec.writeStep(body, next.getStep());
       }
-      next = body.readableBytes() < TARGET_REQUEST_LENGTH ? queue.poll() : null;
+      wasRequestFull = body.readableBytes() >= TARGET_REQUEST_LENGTH;
+      next = wasRequestFull ? null : queue.poll();
     }
+    activity.removeQueuedSteps(dequeuedCount);
     CountDownLatch replied = new CountDownLatch(1);
     long sendNanos = System.nanoTime();
     var _ =
@@ -134,7 +142,7 @@ final class TransactionSender implements AutoCloseable {
         locator.invalidateLeader(leader);
         for (PendingTransaction transaction : transactions) {
           if (transaction.markRejected()) {
-            queue.add(transaction);
+            enqueueTransaction(transaction);
           }
         }
       }

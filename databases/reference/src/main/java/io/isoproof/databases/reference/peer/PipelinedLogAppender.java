@@ -42,7 +42,9 @@ final class PipelinedLogAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(PipelinedLogAppender.class);
   private static final int MAX_OUTSTANDING_REQUESTS = 6;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-  private static final Duration BACKGROUND_INTERVAL = Duration.ofMillis(20);
+
+  /** Below the heartbeat interval. A request costs far more than its entries. */
+  private static final Duration BACKGROUND_INTERVAL = Duration.ofMillis(120);
 
   private final Semaphore quorumSlots;
   private final BoundsFile boundsFile;
@@ -180,16 +182,31 @@ final class PipelinedLogAppender extends LogAppenderBase {
       notifications.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
       notifications.drainPermits();
     } else if (window.tryAcquire(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS)) {
+      long endIndex = getRaftLog().getNextIndex();
       AppendEntriesRequestProto request = newAppendEntriesRequest(getCallId(), false);
       sendEntries(connection, request != null ? request : createHeartbeat());
       if (!holdsQuorumSlot) {
-        Thread.sleep(BACKGROUND_INTERVAL);
-        holdsQuorumSlot =
-            window.availablePermits() == MAX_OUTSTANDING_REQUESTS && quorumSlots.tryAcquire();
+        holdsQuorumSlot = awaitQuorumSlot(window, getFollower().getNextIndex() < endIndex);
       }
     } else {
       releaseQuorumSlot();
     }
+  }
+
+  /**
+   * Waits up to the background interval for the follower's replies, and then for a free slot. A
+   * follower that {@code hasBacklog} takes no slot, and waits only for its replies.
+   */
+  private boolean awaitQuorumSlot(Semaphore window, boolean hasBacklog)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + BACKGROUND_INTERVAL.toNanos();
+    if (!window.tryAcquire(
+        MAX_OUTSTANDING_REQUESTS, BACKGROUND_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+      return false;
+    }
+    window.release(MAX_OUTSTANDING_REQUESTS);
+    return !hasBacklog
+        && quorumSlots.tryAcquire(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 
   private void releaseQuorumSlot() {

@@ -25,7 +25,36 @@ class ClientActivityTest {
   @Test
   void delayEndsWhenAQuarterOfTheClientsAreBusy() throws Exception {
     IntStream.range(0, 100).forEach(_ -> activity.addClient());
-    IntStream.range(0, 24).forEach(_ -> activity.beginStep());
+    queueSteps(24);
+    activity.removeQueuedSteps(24);
+    FutureTask<Boolean> delay = startDelay();
+
+    queueSteps(1);
+
+    assertThat(delay.get()).isTrue();
+  }
+
+  @Test
+  void sentStepsOfManyClientsDoNotEndTheDelay() throws Exception {
+    IntStream.range(0, 600).forEach(_ -> activity.addClient());
+    queueSteps(449);
+    activity.removeQueuedSteps(300);
+    FutureTask<Boolean> delay = startDelay();
+
+    queueSteps(1);
+
+    assertThat(delay.get()).isTrue();
+  }
+
+  private void queueSteps(int stepCount) {
+    for (int index = 0; index < stepCount; index++) {
+      activity.beginStep();
+      activity.addQueuedStep();
+    }
+  }
+
+  /** Returns once the delay has begun. */
+  private FutureTask<Boolean> startDelay() throws InterruptedException {
     FutureTask<Boolean> delay =
         new FutureTask<>(
             () -> {
@@ -34,11 +63,9 @@ class ClientActivityTest {
             });
     Thread sender = Thread.startVirtualThread(delay);
     while (sender.getState() != Thread.State.TIMED_WAITING) {
+      assertThat(delay).isNotDone();
       Thread.sleep(1);
     }
-
-    activity.beginStep();
-
-    assertThat(delay.get()).isTrue();
+    return delay;
   }
 }
