@@ -29,7 +29,27 @@ final class FlushPolicy {
   /** Keeps a run without relays near 2,200 timer-driven batches a second. */
   private static final long INTERVAL_NANOS_PER_PROCESS = 450_000;
 
+  private static final int LARGE_RUN_WORKER_COUNT = 10_000;
+  private static final long MAX_LARGE_RUN_INTERVAL_NANOS = 25_000_000;
+  private static final int BATCHES_PER_TRANSACTION = 4;
+
   private FlushPolicy() {}
+
+  /**
+   * Returns the least time between the batches of a large paced run, or zero for another run. Its
+   * batches would otherwise need more packets than its transactions. The clock-skew bound widens by
+   * half the additional time (journal/packed-machines.md).
+   */
+  static Duration computePacedInterval(int totalWorkerCount, double totalRate) {
+    if (totalWorkerCount < LARGE_RUN_WORKER_COUNT || totalRate <= 0) {
+      return Duration.ZERO;
+    }
+    double transactionIntervalNanos = 1e9 * totalWorkerCount / totalRate;
+    return Duration.ofNanos(
+        Math.min(
+            MAX_LARGE_RUN_INTERVAL_NANOS,
+            (long) (transactionIntervalNanos / BATCHES_PER_TRANSACTION)));
+  }
 
   /** Returns the interval that the recorders ask for, as far as clock samples allow it. */
   static long limitRequestedInterval(Duration interval) {

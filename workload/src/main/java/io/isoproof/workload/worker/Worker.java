@@ -179,8 +179,9 @@ final class Worker {
         if (outcome == Outcome.OK) {
           context.metrics.countWorkloadCommit(planned.invocation());
         }
-        transactionTime.addSample(
-            Math.max(System.nanoTime() - callNanos, pacer.getCatchUpIntervalNanos()));
+        long latencyNanos = System.nanoTime() - callNanos;
+        pacer.addLatency(latencyNanos);
+        transactionTime.addSample(Math.max(latencyNanos, pacer.getCatchUpIntervalNanos()));
       }
     }
     cancelInvocations();

@@ -15,6 +15,7 @@ import io.isoproof.workload.WorkerParameters;
 import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkerStatus;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -60,8 +61,12 @@ public final class WorkerProcess implements AutoCloseable {
     saturationMonitor = new SaturationMonitor(parameters.workerCount());
     StampClock clock = new StampClock(parameters.clockFault());
     Duration flushInterval =
-        FlushPolicy.computeInterval(
-            parameters.processCount(), LookaheadRange.getMinimum(parameters.workload()));
+        Collections.max(
+            List.of(
+                FlushPolicy.computeInterval(
+                    parameters.processCount(), LookaheadRange.getMinimum(parameters.workload())),
+                FlushPolicy.computePacedInterval(
+                    parameters.totalWorkerCount(), parameters.totalRate())));
     OperationLog log =
         new OperationLog(
             parameters.streamId(),

@@ -47,6 +47,14 @@ final class LookaheadRangeTest {
     assertThat(FlushPolicy.computeInterval(1_000, 2)).isEqualTo(Duration.ofMillis(11));
   }
 
+  @Test
+  void onlyALargePacedRunHasALongerBatchInterval() {
+    assertThat(FlushPolicy.computePacedInterval(10_000, 10_000)).hasMillis(25);
+    assertThat(FlushPolicy.computePacedInterval(10_000, 200_000)).hasNanos(12_500_000);
+    assertThat(FlushPolicy.computePacedInterval(10_000, 0)).isZero();
+    assertThat(FlushPolicy.computePacedInterval(9_999, 10_000)).isZero();
+  }
+
   private static LookaheadRange createRange(WorkloadOptions options) {
     return LookaheadRange.forWorkload(
         options, new KeyLayout(options, 400).getKeySpace(0).getRotationPeriod(), 400);

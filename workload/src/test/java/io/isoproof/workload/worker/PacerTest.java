@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
   private static final long SECOND = 1_000_000_000;
@@ -22,6 +24,21 @@ class PacerTest {
 
     assertThat(pacer.scheduleNextStart(17) % 1_000_000).isZero();
     assertThat(countStarts(pacer, 17, 100 * SECOND)).isBetween(12_400, 12_600);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 3, 1", "10, 10, 4", "10, 500, 8", "50, 500, 2"})
+  void ticksGrowWithTheLatencyUpToAnEighthOfTheInterval(
+      int rate, long latencyMillis, long expectedTickMillis) {
+    Pacer pacer = new Pacer(rate, new SplittableRandom(1), 0);
+    pacer.addLatency(latencyMillis * 1_000_000);
+
+    long startMillisBits = 0;
+    for (int index = 0; index < 100; index++) {
+      startMillisBits |= pacer.scheduleNextStart(0) / 1_000_000;
+    }
+
+    assertThat(Long.lowestOneBit(startMillisBits)).isEqualTo(expectedTickMillis);
   }
 
   @Test

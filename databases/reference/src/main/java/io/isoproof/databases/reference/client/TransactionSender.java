@@ -85,7 +85,8 @@ final class TransactionSender implements AutoCloseable {
     }
     if (!wasRequestFull) {
       activity.awaitBusyClients(
-          Math.min(activity.computeMaxDelayNanos(), (long) (timeout.toNanos() * MAX_DELAY_FRACTION)));
+          Math.min(
+              activity.computeMaxDelayNanos(), (long) (timeout.toNanos() * MAX_DELAY_FRACTION)));
     }
     // Lets the runnable workers add their transactions to the same request.
     Thread.yield();
