@@ -7,6 +7,7 @@ import io.isoproof.api.Node;
 import io.isoproof.api.NodeLauncher;
 import io.isoproof.api.PluginOption;
 import io.isoproof.api.Plugins;
+import io.isoproof.api.ReadPattern;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,16 @@ public abstract class ForwardingPlugin implements DatabasePlugin {
   @Override
   public String getDefaultConsistencyModel(Map<String, String> options, int nodeCount) {
     return loadReference().getDefaultConsistencyModel(options, nodeCount);
+  }
+
+  @Override
+  public Set<ReadPattern> getReadPatterns(Map<String, String> options) {
+    return loadReference().getReadPatterns(options);
+  }
+
+  @Override
+  public boolean supportsPauses(Map<String, String> options) {
+    return loadReference().supportsPauses(options);
   }
 
   @Override
@@ -92,7 +103,7 @@ public abstract class ForwardingPlugin implements DatabasePlugin {
   }
 
   /** Loading instantiates every plugin, including this one, so a constructor cannot do it. */
-  private static DatabasePlugin loadReference() {
+  protected static DatabasePlugin loadReference() {
     return Plugins.loadPlugin("reference", List.of());
   }
 

@@ -17,14 +17,7 @@ record WitnessClient(Client delegate, FingerprintSender sender, boolean pinned)
 
   @Override
   public void scanLists(ListScan scan) throws Exception {
-    // The witness needs the rows even of a reply that the worker knows.
-    ListScan decodingScan =
-        new ListScan(
-            scan.getTransaction(),
-            reply -> {
-              var _ = scan.offerReply(reply);
-              return false;
-            });
+    ListScan decodingScan = ForwardingClient.createDecodingScan(scan);
     reportCall(scan.getTransaction(), () -> delegate.scanLists(decodingScan));
   }
 
@@ -38,6 +31,10 @@ record WitnessClient(Client delegate, FingerprintSender sender, boolean pinned)
   }
 
   private void reportCall(Transaction transaction, DelegateCall delegateCall) throws Exception {
+    if (pinned && ForwardingClient.isIndexComparison(transaction)) {
+      delegateCall.run();
+      return;
+    }
     long call = Fingerprints.hashCall(transaction.getOperations());
     reportEvent(call, transaction);
     EventKind outcome = EventKind.INDETERMINATE;
