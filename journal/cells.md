@@ -31,4 +31,4 @@ The alternatives below were rejected by reasoning. None was built or measured.
 
 ## Later changes
 
-At first only the two machines of a cell's coordinators could resume it, and a cell whose first coordinator was lost before it had placed the cell did not start. Now [any machine resumes it](bugs/k4-cell-loses-both-coordinator-machines.md), and [the root places it](bugs/hung-cell-blocks-root.md).
+At first only the two machines of a cell's coordinators could resume it, and a cell whose first coordinator was lost before it had placed the cell did not start. Now [any machine resumes it](bugs/cell-loses-both-coordinator-machines.md), and [the root places it](bugs/hung-cell-blocks-root.md).

@@ -64,7 +64,7 @@ pending until its result is journaled, and a node without a confirmation ends un
 | An exit after a commit passes, because the commit is not known | Near any failure but a checker's | Near a failure of a coordinator, of the node's agent, or of the agent or a worker process on the committing machine |
 
 The first of these four exposed two needless skips. `RunSimulationTest` pins each seed for which the oracle was corrected, and the commit of each correction cites its rule.
-An independent reviewer found the last seven rows.
+An independent review found the last seven rows.
 
 A second review narrowed two rules. A repeated recovery permits a stuck fault only if the interval without readiness surrounds the exit, and a takeover
 permits a late fault only if no coordinator ran at the previous fault's planned end. A third rule was removed, because it

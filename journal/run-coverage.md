@@ -28,7 +28,7 @@ Only the chosen ones were built. The others were rejected by working through the
 
 ## One source of counts
 
-Two sources, the samples and the workers' sparse records, had to be reconciled, and each tester found another case:
+Two sources, the samples and the workers' sparse records, had to be reconciled, and each test found another case:
 
 | Wrong answer | Patch |
 |---|---|

@@ -93,7 +93,7 @@ The others led to the checks of earlier sweep results, of confirmations, of wind
 
 ## Twenty defects from an independent reviewer
 
-The reviewer chose the defects from the design and the product code, before reading the oracles. Each ran alone, in the random schedules of
+The review chose the defects from the design and the product code, before reading the oracles. Each ran alone, in the random schedules of
 seeds 0 to 4,999. A seed counted only if it passed without the defect. **The first pass caught 16 of 20**, against a target of 18.
 
 | # | Area | Defect | Caught by seed |

@@ -1,6 +1,6 @@
 # A service outlived the run whose end had killed its start command
 
-**Found by** an independent reviewer of [the fix for hung start commands](hung-start-command-delays-exit.md), which caused it.
+**Found by** an independent review of [the fix for hung start commands](hung-start-command-delays-exit.md), which caused it.
 
 **How it showed.** A run was stopped while `supervisorctl start` waited for Redis. The run exited, and Redis kept running.
 

@@ -1,6 +1,6 @@
 # An agent's crash during a stop gave 2 under a restart loop
 
-**Found by** a developer, by reading.
+**Found by** reading.
 
 **How it showed.** The agent died while a correct server under `while :; do server; done` shut down, and `node-exits` was not checked. If it died after the wrapper had reaped a failed server, that code was lost.
 

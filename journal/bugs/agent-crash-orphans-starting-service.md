@@ -1,6 +1,6 @@
 # An agent crash orphaned a starting service
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** The agent died during the start command that healed a crash. The fault ended stuck although the node ran, and the server outlived `heal`.
 

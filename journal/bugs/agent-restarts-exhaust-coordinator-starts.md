@@ -1,6 +1,6 @@
 # Four agent restarts left a cell without a result
 
-**Found by** an independent tester of the cells.
+**Found by** an independent test of the cells.
 
 **How it showed.** The agent of the active coordinator got SIGTERM four times, each time after the cell had recovered.
 

@@ -1,6 +1,6 @@
 # An agent that returned while its logs were awaited left the run unknown
 
-**Found by** the simulator (seed 216891), and reproduced by an independent tester.
+**Found by** the simulator (seed 216891), and reproduced by an independent test.
 
 **How it showed.** An agent hung through the final stop, and returned while the coordinator still waited for its logs. The run exited with 2, although all evidence was available.
 

@@ -1,6 +1,6 @@
 # A cancelled worker appended after the final sweep
 
-**Found by** an independent tester of the recording.
+**Found by** an independent test of the recording.
 
 **How it showed.** A worker machine could not reach the recorders across the workload's end, and its links returned after its cluster's sweep.
 Two or three appends then reached the database. In 5 of 6 runs a correct database exited with 2 (`A write is lost or delayed`).

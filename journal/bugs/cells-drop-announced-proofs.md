@@ -1,6 +1,6 @@
 # A run with cells dropped its announced proofs
 
-**Found by** an independent tester of recent fixes, in two of two runs.
+**Found by** an independent test of recent fixes, in two of two runs.
 
 **How it showed.** `timeouts.check` expired after an anomaly was announced. The run exited with 1 and had no proof file, and its summary named paths on the agents.
 

@@ -1,6 +1,6 @@
 # An expired `timeouts.check` lost an announced proof
 
-**Found by** an independent tester of faults, in two of two runs. The simulator then reproduced it.
+**Found by** an independent test of faults, in two of two runs. The simulator then reproduced it.
 
 **How it showed.** A run printed "anomaly proven", its final check outlasted `timeouts.check`, and it exited with 2 and no proof. If the check of `heal` timed out too, `heal` said "The history is not sealed", although it was. `isoproof check` gave `invalid`.
 

@@ -1,6 +1,6 @@
 # A wrapper's trap failed a clean stop
 
-**Found by** an independent tester of the fix for [lost exit codes](wrapper-exit-code-lost-in-stop.md), which caused it.
+**Found by** an independent test of the fix for [lost exit codes](wrapper-exit-code-lost-in-stop.md), which caused it.
 
 **How it showed.** A server exited with 0 under `set -e; trap 'kill $pid' TERM; "$@" & pid=$!; wait $pid`, and the run exited with 4. A Python wrapper that relayed the output of a server that died of SIGTERM gave exit 4 too, with code 241.
 

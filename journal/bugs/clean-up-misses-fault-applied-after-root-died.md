@@ -1,6 +1,6 @@
 # "No fault remains" with a node still paused
 
-**Found by** an independent tester of the cells.
+**Found by** an independent test of the cells.
 
 **How it showed.** The root died. A cell then paused a node, and that node's agent died. `heal --clean-up-only` exited with 0.
 

@@ -1,6 +1,6 @@
 # The start of a client counted as an outage
 
-**Found by** an independent tester of the fixes to `max-outage`.
+**Found by** an independent test of the fixes to `max-outage`.
 
 **How it showed.** An `external` client program slept for 3 s at its start. With `max-outage: 3s` and no fault, a correct Redis exited with 4.
 

@@ -1,6 +1,6 @@
 # A partition of the clients let the last segment of a connection through
 
-**Found by** an independent tester of the faults.
+**Found by** an independent test of the faults.
 
 **How it showed.** With the workers on a machine without nodes, each pending request reached its node and committed when its worker closed the connection, 1.6 s into the partition.
 

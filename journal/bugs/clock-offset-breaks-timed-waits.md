@@ -1,6 +1,6 @@
 # A clock offset stalled timed waits
 
-**Found by** reading (S24, S30), and reproduced by an independent tester of the faults.
+**Found by** reading, and reproduced by an independent test of the faults.
 
 **How it showed.** Under an offset of 5 s, a wait of 100 ms took 5.1 s in `std::future::wait_until`, read-write locks, `sem_clockwait`, `cnd_timedwait` and `timerfd_settime`. `timespec_get` was not shifted, and `gettimeofday(NULL, &zone)` crashed.
 

@@ -1,6 +1,6 @@
 # A clock offset missed a server after `chroot`
 
-**Found by** an independent tester of the faults.
+**Found by** an independent test of the faults.
 
 **How it showed.** The offset counted as effective, but the server's clock did not move.
 

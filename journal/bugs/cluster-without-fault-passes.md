@@ -1,6 +1,6 @@
 # A cluster that got none of its faults passed
 
-**Found by** an independent reviewer, by reading. The simulator then reproduced it.
+**Found by** an independent review, by reading. The simulator then reproduced it.
 
 **How it showed.** The only fault of one cluster of three had no effect. That cluster and the run were `valid`.
 

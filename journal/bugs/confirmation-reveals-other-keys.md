@@ -1,6 +1,6 @@
 # Appends that the sweep's own write released counted as convergence
 
-**Found by** an independent tester of the sweep.
+**Found by** an independent test of the sweep.
 
 **How it showed.** No node showed some acknowledged appends until a write to one of their keys released all of them. The run exited with 0.
 

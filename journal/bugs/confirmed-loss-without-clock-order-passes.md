@@ -1,6 +1,6 @@
 # A run passed after its sweep had confirmed a loss
 
-**Found by** an independent tester of the sweep.
+**Found by** an independent test of the sweep.
 
 **How it showed.** A timed-out transaction committed but lost one append. The run printed "confirmed a loss" and exited with 0, because the worker's machine could not reach the recorder whose clock ordered the history.
 

@@ -1,6 +1,6 @@
 # The sweep's own appends failed `convergence`
 
-**Found by** an independent tester of the sweep.
+**Found by** an independent test of the sweep.
 
 **How it showed.** Every node's pinned reads were stale by 20 s, under a `timeouts.recovery` of 30 s. Nothing was lost, and the run exited with 4.
 

@@ -1,6 +1,6 @@
 # `conformance` interrupted the later calls of a slow `setUp` or `tearDown`
 
-**Found by** an independent tester of the fix for [a slow `tearDown`](conformance-interrupts-slow-tear-down.md).
+**Found by** an independent test of the fix for [a slow `tearDown`](conformance-interrupts-slow-tear-down.md).
 
 **How it showed.** With `workload.timeout: 500ms`, a correct external plugin whose `tear-down` took 6 s failed `run-isolation`. One whose `set-up` took 6 s failed `repeated-set-up`. Both exited with 1.
 

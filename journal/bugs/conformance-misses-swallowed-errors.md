@@ -1,6 +1,6 @@
 # `conformance` passed a client that swallows errors
 
-**Found by** an independent tester of the connectors, as a real case of S8.
+**Found by** an independent test of the connectors.
 
 **How it showed.** A Redis client that answered `ok` after a timeout got three skips and exit code 0. A correct Redis was then `invalid`.
 

@@ -1,6 +1,6 @@
 # `conformance` passed a client that truncates long lists
 
-**Found by** an independent tester of the plugins.
+**Found by** an independent test of the plugins.
 
 **How it showed.** A client returned only the first 10 elements of each list. It passed every check, and a correct Redis was then invalid.
 

@@ -1,6 +1,6 @@
 # `connected: false` was ignored in an `ok` reply
 
-**Found by** an independent reviewer, by reading.
+**Found by** an independent review, by reading.
 
 **How it showed.** A client program that ended its connection after a commit got the next transaction on that connection.
 

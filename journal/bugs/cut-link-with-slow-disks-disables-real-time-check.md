@@ -1,6 +1,6 @@
 # With slow disks, one cut link disabled a process's real-time order
 
-**Found by** an independent tester of the timeline, in two of two runs.
+**Found by** an independent test of the timeline, in two of two runs.
 
 **How it showed.** One of two worker machines never reaches one recorder, and the other two recorders' syncs take 300 ms. That machine's reads are 3 s stale for 30 s, and the run exits with 0. Without the cut, it exits with 1.
 

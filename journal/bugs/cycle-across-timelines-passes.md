@@ -1,6 +1,6 @@
 # A cycle with real-time edges of two timelines passed
 
-**Found by** a reviewer of the [supplementary timelines](timeline-orders-one-side-of-a-partition.md), in a unit test.
+**Found by** a review of the [supplementary timelines](timeline-orders-one-side-of-a-partition.md), in a unit test.
 
 **How it showed.** While the recorders were partitioned, each side appended to a key and later missed the other side's append. Recorded messages proved both real-time edges, but the history was valid under `strict-serializable`.
 

@@ -1,6 +1,6 @@
 # A daemon that failed in every shutdown passed
 
-**Found by** an independent tester of the fix for [a daemon's wrapper](daemon-wrapper-fails-clean-stop.md), which caused it.
+**Found by** an independent test of the fix for [a daemon's wrapper](daemon-wrapper-fails-clean-stop.md), which caused it.
 
 **How it showed.** A daemon exited with 101 on SIGTERM, and its wrapper's trap with 1. The run exited with 0.
 

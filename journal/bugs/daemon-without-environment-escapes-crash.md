@@ -1,6 +1,6 @@
-# A daemon with a process title escaped crashes (S22)
+# A daemon with a process title escaped crashes
 
-**Found by** an independent tester of the faults.
+**Found by** an independent test of the faults.
 
 **How it showed.** A node was a front end and `redis-server --daemonize yes` without persistence. A crash was confirmed, Redis kept its memory, and the run was valid. Redis also outlived the run. A service's helper daemon escaped even with its environment.
 

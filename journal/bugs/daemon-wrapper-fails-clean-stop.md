@@ -1,6 +1,6 @@
 # The wrapper of a daemon failed a clean stop
 
-**Found by** a developer, with an independent tester's script.
+**Found with** an independent test's script.
 
 **How it showed.** A wrapper started `redis-server --daemonize yes`, and its trap ran `redis-cli shutdown`. That found no server and returned 1, and the run exited with 4.
 

@@ -1,6 +1,6 @@
 # A damaged old run blocked `stop` of the active one
 
-**Found by** an independent tester of the operator's tools, in the fix of the default run's selection.
+**Found by** an independent test of the operator's tools, in the fix of the default run's selection.
 
 **How it showed.** With an empty `run.json` in an old run, `stop` and `status` exited 254 while a run was active.
 

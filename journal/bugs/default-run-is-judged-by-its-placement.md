@@ -1,6 +1,6 @@
 # `heal` selected a refused run, and `stop` skipped a starting one
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** A run was killed during a pause, and the next was refused because the paused node had its port. `heal` then acted on the refused run, and printed "No fault remains." And in the second after a run had created its directory, `stop` said that an older run was not active.
 

@@ -1,6 +1,6 @@
 # Commands chose the default run by its name
 
-**Found by** an independent tester of the operator's commands.
+**Found by** an independent test of the operator's commands.
 
 **How it showed.** With `runs/baseline` present, `status` exited 0 after an invalid run in `runs/TIMESTAMP`, and `heal` healed the wrong run.
 

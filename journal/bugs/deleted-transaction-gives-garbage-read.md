@@ -1,6 +1,6 @@
 # A deleted transaction gave a garbage read
 
-**Found by** an independent tester, in 6 of 100 random deletions.
+**Found by** an independent test, in 6 of 100 random deletions.
 
 **How it showed.** A Jepsen file that had lost both lines of an appending transaction was invalid with `garbage-read`, although `:index` showed the hole.
 

@@ -1,6 +1,6 @@
 # The EDN export of a large exact decimal could not be imported
 
-**Found by** an independent tester, as a lead.
+**Found by** an independent test, as a lead.
 
 **How it showed.** The export of the key or element `123456789012345678.5M` lacked the `M`, and `check` refused the file as possibly rounded.
 

@@ -1,6 +1,6 @@
 # A restarted server that exited before its readiness mark passed `node-exits`
 
-**Found by** an independent tester, on Redis.
+**Found by** an independent test, on Redis.
 
 **How it showed.** After a `crash`, the server committed an append and died before the next readiness check. Or a `clients` partition blocked the checks, and the server died after 8 s. Both runs exited with 0.
 
@@ -8,7 +8,7 @@
 
 **The first design,** since deleted. Worker statuses have each node's commit times, and the agent reports until when the port was closed. `FailedStartReviewer` keeps the node down until the statuses have arrived. An exit after a commit fails. An exit with an open port and blocked checks leaves `node-exits` not checked, because a server may listen before it has recovered. A commit counts only if its node is known (`setNode`, or a cluster of one node), it started after the previous incarnation's exit, and it ended before the next one's launch.
 
-The first fix inferred a silent failover from commits in the 2 s around the open port. A second tester showed on Redis that this errs both ways. At 0.5 transactions per second the windows were empty by chance, and a start that never listened failed `node-exits`. A transaction that waited for a connection fell into a window, and hid a real exit. The windows are gone.
+The first fix inferred a silent failover from commits in the 2 s around the open port. A second test showed on Redis that this errs both ways. At 0.5 transactions per second the windows were empty by chance, and a start that never listened failed `node-exits`. A transaction that waited for a connection fell into a window, and hid a real exit. The windows are gone.
 
 That evidence was lost if the worker process crashed before its next status, or the coordinator after it. So a process reports a node's first commit after a gap of 1 s at once, and repeats it in later statuses.
 

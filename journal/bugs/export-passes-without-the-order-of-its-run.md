@@ -1,6 +1,6 @@
 # The export of an invalid run passed
 
-**Found by** an independent tester of the supplementary timelines.
+**Found by** an independent test of the supplementary timelines.
 
 **How it showed.** A run with a stale read on the minority side of a partition was `invalid`, and its export `valid`.
 

@@ -1,6 +1,6 @@
 # Forbidding more hid a G-single cycle
 
-**Found by** an independent tester of the checker.
+**Found by** an independent test of the checker.
 
 **How it showed.** A cycle of 3,000 transactions violated `consistent-view`. With `-a G-single-process` the history was valid.
 

@@ -1,6 +1,6 @@
 # A check with `-a` ignored an announced anomaly
 
-**Found by** reading the code, and reproduced by a developer in a unit test.
+**Found by** reading the code, and reproduced in a unit test.
 
 **How it showed.** A run's log had an announced `G-single-item-realtime`, of which a later check had no proof. With `-c serializable -a G-single-item-realtime`, that check passed. With `--all-models`, `model-verdicts` called `strict-serializable` valid.
 

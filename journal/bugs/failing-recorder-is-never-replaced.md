@@ -1,6 +1,6 @@
 # A recorder with a filled, failing or hung disk was never replaced
 
-**Found by** an independent tester of the recording (the hang also by reading).
+**Found by** an independent test of the recording (the hang also by reading).
 
 **How it showed.** A recorder's writes failed with ENOSPC or EIO, or its syncs blocked. The spare stayed idle and nothing was printed. When another recorder restarted, the run ended unsealed.
 

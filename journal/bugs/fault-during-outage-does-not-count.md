@@ -1,6 +1,6 @@
 # A fault during the outage of another did not count
 
-**Found by** an independent tester of the connectors.
+**Found by** an independent test of the connectors.
 
 **How it showed.** A Redis node was paused from 3 s to 19 s, and crashed at 10 s. The run exited with 2: "Only 1 of 2 planned database faults took effect while workers ran".
 

@@ -1,6 +1,6 @@
 # A fault that an agent restart had ended still excused an outage
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** An agent crash ended a pause of 28 s after a few seconds. The results had the planned end, and an outage of 36 of 56 s exited with 0.
 

@@ -1,6 +1,6 @@
 # A fault on one service hit its manager and the manager's other services
 
-**Found by** an independent reviewer of [the fix for daemons](daemon-without-environment-escapes-crash.md), which caused it.
+**Found by** an independent review of [the fix for daemons](daemon-without-environment-escapes-crash.md), which caused it.
 
 **How it showed.** A node's start command launched a service manager on demand, as tmux and pm2 do. Killing that node's process tree also killed the manager and its other service.
 

@@ -1,6 +1,6 @@
 # A fault on `primaries` hit every node of a multi-primary cluster
 
-**Found by** reading, and by an independent tester of the databases.
+**Found by** reading, and by an independent test of the databases.
 
 **How it showed.** Where every node is a primary, as in Galera, `isolate` cut no link, and a `restart` stopped the whole cluster. The default target `any` selects `primaries` every second time.
 

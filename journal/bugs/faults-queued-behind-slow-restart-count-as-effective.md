@@ -1,6 +1,6 @@
 # Faults that were queued behind a slow restart counted as effective
 
-**Found by** an independent tester.
+**Found by** an independent test.
 
 **How it showed.** A crash and a pause of a node waited for its shutdown of 16 s. They were applied to the stopped node after their end and after the workload, and the run passed with 3 of 3 faults.
 

@@ -1,6 +1,6 @@
 # A replaced coordinator reopened a finished run
 
-**Found by** an independent tester who audited fleets under failures. It also showed in 3 of 74 random runs. The related defects below were found by reading.
+**Found by** an independent audit of fleets under failures. It also showed in 3 of 74 random runs. The related defects below were found by reading.
 
 **How it showed.** A coordinator was cut off, its standby finished the run, and the link returned. The agents then served the run again, and `fetch` found no history.
 

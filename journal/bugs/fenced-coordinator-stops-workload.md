@@ -1,6 +1,6 @@
 # A replaced coordinator stopped its successor's workload
 
-**Found by** an independent tester of takeovers, who cut the coordinator's link for longer than `timeouts.recorder-majority`.
+**Found by** an independent test of takeovers, who cut the coordinator's link for longer than `timeouts.recorder-majority`.
 
 **How it showed.** When the link returned, every worker became idle for the rest of the run. A database that broke later exited with 0, and a correct one could exit with 2.
 

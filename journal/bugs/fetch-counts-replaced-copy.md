@@ -1,8 +1,8 @@
 # `fetch` counted a replaced recorder's disk toward the majority
 
-**Found by** an independent tester of [the search for other copies](fetch-misses-replacement-recorders.md), which caused it, with real processes, 2 of 2.
+**Found by** an independent test of [the search for other copies](fetch-misses-replacement-recorders.md), which caused it, with real processes, 2 of 2.
 
-**How it showed.** r1 was replaced, and then r2 was lost. Both machines returned, and the two with the sealed history were unreachable. `fetch` exited with 0, although it had 1,087 of 1,789 transactions and none of the anomalies. The tester then wrote a case in which the truncated copies of a correct database can show a `garbage-read`; with the fix, its `check` exits with 2.
+**How it showed.** r1 was replaced, and then r2 was lost. Both machines returned, and the two with the sealed history were unreachable. `fetch` exited with 0, although it had 1,087 of 1,789 transactions and none of the anomalies. The test then wrote a case in which the truncated copies of a correct database can show a `garbage-read`; with the fix, its `check` exits with 2.
 
 **Cause.** The search also finds a recorder's earlier locations. Readers count intact directories by recorder index, so the old r1 and r2 made an unsealed history whole.
 

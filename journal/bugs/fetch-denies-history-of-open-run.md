@@ -1,6 +1,6 @@
 # `fetch` said that no agent holds a history that was only still open
 
-**Found by** an independent tester of the operator's tools, and by one random fleet run whose coordinator's machine was destroyed while it released the agents.
+**Found by** an independent test of the operator's tools, and by one random fleet run whose coordinator's machine was destroyed while it released the agents.
 
 **How it showed.** `fetch` exited with 254: "no reachable agent holds the history". After `heal`, or after `abandon-timeout-seconds`, it copied the whole history.
 

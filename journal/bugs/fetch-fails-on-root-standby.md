@@ -1,6 +1,6 @@
 # `fetch` failed on the root's standby
 
-**Found by** an independent tester of the cells.
+**Found by** an independent test of the cells.
 
 **How it showed.** After a run with cells, `fetch` in the standby's directory exited with 254.
 

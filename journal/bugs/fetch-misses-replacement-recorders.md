@@ -1,6 +1,6 @@
 # `fetch` missed recorders that were replaced without its directory's knowledge
 
-**Found by** one earlier sighting, and reproduced by a developer.
+**Found by** one earlier sighting, and then reproduced.
 
 **How it showed.** The root died, a cell replaced a recorder and finished, and then its coordinators' machines and its first recorders were lost. `fetch` exited with 254, although the replacement had the whole history. A run without cells did the same in the directory of a coordinator whose standby had replaced recorders.
 

@@ -1,6 +1,6 @@
 # A fleet's `heal` left a secret in the node logs
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** After `--leave-db-running` and `heal`, a password that the nodes logged in their shutdown stayed on their machines.
 

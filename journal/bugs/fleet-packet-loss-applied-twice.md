@@ -1,6 +1,6 @@
 # Fleet packet loss was applied twice to datagrams
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** With `loss-percent: 50`, 75% of the datagrams between two nodes' ports were lost.
 

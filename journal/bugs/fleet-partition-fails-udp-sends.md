@@ -1,6 +1,6 @@
 # A fleet partition made `sendto` fail
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** Nodes that sent UDP heartbeats got `EPERM` during a partition and exited, so a correct database exited with 4.
 

@@ -1,6 +1,6 @@
 # A fleet run without cells did not update `runs/index.html`
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** The page was missing, or still showed only an earlier valid night after an invalid one.
 

@@ -1,6 +1,6 @@
 # Another run's recorder directory supplied the history
 
-**Found by** reading, and reproduced by an independent tester.
+**Found by** reading, and reproduced by an independent test.
 
 **How it showed.** With another run's sealed `r1` under `recorders/`, `check` and `export` read that run, so an invalid run checked as valid. A recorder also accepted such a directory if its `state` was missing.
 

@@ -1,6 +1,6 @@
 # A forged cycle through a pinned read verified
 
-**Found by** an independent tester of the checker.
+**Found by** an independent test of the checker.
 
 **How it showed.** A pinned read of the sweep may lag, so it is part of no cycle. `verify --history` still confirmed an edited proof with a cycle through one, for a history that `check` finds valid.
 

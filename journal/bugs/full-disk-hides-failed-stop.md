@@ -1,6 +1,6 @@
 # A full disk hid a failed stop
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** Three servers exited with 101 in their final stop on a full disk, and the run exited with 0.
 

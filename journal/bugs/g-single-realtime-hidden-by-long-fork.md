@@ -1,6 +1,6 @@
 # A long fork hid a stale read
 
-**Found by** an independent tester of the checker.
+**Found by** an independent test of the checker.
 
 **How it showed.** `-c serializable -a G-single-realtime` passed a stale read in a history of five transactions.
 

@@ -1,6 +1,6 @@
 # A glob in `log-files` missed rotated files
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** With `*.log`, a PANIC line that was rotated to `server.log.1` while the agent was down did not fail `log-patterns`.
 

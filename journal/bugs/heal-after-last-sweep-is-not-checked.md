@@ -1,6 +1,6 @@
 # A stuck fault that healed just after the last sweep gave exit code 2
 
-**Found by** a developer, by reading. The simulator then reproduced it.
+**Found by** reading. The simulator then reproduced it.
 
 **How it showed.** An agent returned after the sweep, while the run waited for it, and healed its stuck pause. Its node was `not-checked`, so a correct database exited with 2.
 

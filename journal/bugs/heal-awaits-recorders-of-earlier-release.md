@@ -1,6 +1,6 @@
 # `heal` waited 180 s for the recorders of an earlier release
 
-**Found by** one earlier sighting, and reproduced by a developer with 5c6cdd3.
+**Found by** one earlier sighting, and reproduced with 5c6cdd3.
 
 **How it showed.** A local run's supervisor, coordinator and agent were killed, and Isoproof was upgraded. `heal` waited for `timeouts.recorder-majority`, and then ended without a sweep or a seal. Only `logs/coordinator.log` mentioned the version.
 

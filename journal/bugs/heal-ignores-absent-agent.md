@@ -1,6 +1,6 @@
 # A fleet's `heal` ignored an absent agent
 
-**Found by** reading, and reproduced by an independent tester.
+**Found by** reading, and reproduced by an independent test.
 
 **How it showed.** `heal --clean-up-only` printed "No fault remains." while the node and the recorder of a dead agent ran on.
 

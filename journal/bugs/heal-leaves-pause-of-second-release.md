@@ -1,6 +1,6 @@
 # `heal` did not resume a node that the second release had paused
 
-**Found by** one earlier sighting, and reproduced by a developer with a fleet of 052ded1.
+**Found by** one earlier sighting, and reproduced with a fleet of 052ded1.
 
 **How it showed.** The coordinator and the agent were killed during a pause, and both were upgraded. The new agent logged the fault as healed, but the node stayed suspended and `heal` kept waiting for it. The agent's own restart of the recorder also failed, with a `NullPointerException`.
 

@@ -1,6 +1,6 @@
 # `heal` of an earlier fleet run stopped a later run's nodes
 
-**Found by** an independent tester of fleets.
+**Found by** an independent test of fleets.
 
 **How it showed.** Two runs in turn used `--leave-db-running`. `heal` of the first exited 0, and stopped all nodes of the second.
 

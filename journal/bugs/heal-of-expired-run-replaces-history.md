@@ -1,6 +1,6 @@
 # `heal` sealed a second history under an old run's ID
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** The agents' retention had deleted an unsealed run. `heal` started its recorders on empty directories and sealed a history without transactions. `fetch` took that for the whole history, and deleted a real copy.
 

@@ -1,6 +1,6 @@
 # `heal` of a renamed run left a node paused
 
-**Found by** an independent tester of retention.
+**Found by** an independent test of retention.
 
 **How it showed.** The harness was killed during a pause, and the run directory was renamed. `heal --clean-up-only` exited 254.
 

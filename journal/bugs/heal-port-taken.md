@@ -1,6 +1,6 @@
-# `heal` sealed a run unswept while another process had a node's port (S12)
+# `heal` sealed a run unswept while another process had a node's port
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** `heal` advised to stop the other process, but sealed the history as `unknown`. A second `heal` then did nothing, although the node's data was intact.
 

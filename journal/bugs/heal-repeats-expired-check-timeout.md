@@ -1,6 +1,6 @@
 # `heal` could only repeat an expired `timeouts.check`
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** `timeouts.check` expired in the sweep. The advised `heal` expired in the same way, and blamed the recorders. It silently ignored `--set timeouts.check=5m`, so the run could never get a verdict.
 

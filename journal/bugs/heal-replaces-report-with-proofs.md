@@ -1,6 +1,6 @@
 # `heal` replaced a report that proved anomalies with an empty one
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** A fleet run lost its recorders after an anomaly was proven, and reported it beside the gap. `heal` followed while they were away. Its report of 0 transactions replaced that one, and nothing listed the proofs any more.
 

@@ -1,6 +1,6 @@
 # `heal` ran the commands of an edited test file
 
-**Found by** reading (S12), and reproduced by an independent tester of the operator's tools.
+**Found by** reading, and reproduced by an independent test of the operator's tools.
 
 **How it showed.** After a run of service A was killed, its test file was edited for service B. `heal` ran B's `stop-command`, killed B and exited 0.
 

@@ -1,6 +1,6 @@
 # `heal` stopped the nodes of another run
 
-**Found by** an independent tester of the fix for [services in no record](stale-record-makes-pauses-no-ops.md). A developer found the third cause while fixing the others.
+**Found by** an independent test of the fix for [services in no record](stale-record-makes-pauses-no-ops.md). The third cause showed while fixing the others.
 
 **How it showed.** A run's directory was renamed, and a second run started at its path. Or a run died during a crash fault, and a second run used its port. `heal` of one run then stopped the other's nodes, and a correct database got exit code 4.
 

@@ -1,6 +1,6 @@
 # `heal` without any agent waited for all of `timeouts.check`
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** No agent connected, and `heal` printed nothing after "cannot read the run's log".
 

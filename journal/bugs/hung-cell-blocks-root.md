@@ -1,6 +1,6 @@
 # A cell with a suspended or lost first coordinator
 
-**Found by** reading, and the first part reproduced by an independent tester.
+**Found by** reading, and the first part reproduced by an independent test.
 
 **How it showed.** With the coordinator and supervisor of a one-agent cell suspended, the root waited for ever. A cell whose first coordinator was lost before it had placed the cell never started.
 

@@ -1,6 +1,6 @@
 # A worker, checker or replacement recorder stayed on a machine whose disk hung
 
-**Found by** an independent tester of the harness's failures, with a frozen file system.
+**Found by** an independent test of the harness's failures, with a frozen file system.
 
 **How it showed.** The machine's agent kept reporting, so nothing moved although other agents were idle. A worker process was restarted there every 90 s, a recorder never left such a spare, and the only checker gave no result. Runs with such a worker or checker exited with 2.
 

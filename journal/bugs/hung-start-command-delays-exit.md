@@ -1,6 +1,6 @@
 # A start command that hung delayed the run's exit
 
-**Found by** an independent tester of the faults.
+**Found by** an independent test of the faults.
 
 **How it showed.** A service's start command hung in the heal of a crash. The fault was reported as stuck, but `isoproof run` exited only 151 s after the verdict.
 

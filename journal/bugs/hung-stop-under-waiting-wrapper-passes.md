@@ -1,6 +1,6 @@
 # A process that hung in the stop passed if its wrapper waited for it
 
-**Found by** an independent tester of the fixes to stops.
+**Found by** an independent test of the fixes to stops.
 
 **How it showed.** A server exited with 0, and its storage engine hung. The agent killed the engine and the wrapper after the stop timeout, and the run exited with 0.
 

@@ -1,6 +1,6 @@
 # `import` wrote into another run's directory
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** `import FILE RUN` succeeded for a fleet run that had not been fetched. `report` then judged the imported file, and the invalid run became valid.
 

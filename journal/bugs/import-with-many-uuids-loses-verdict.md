@@ -1,6 +1,6 @@
 # A large import lost its verdict
 
-**Found by** an independent tester of the checker.
+**Found by** an independent test of the checker.
 
 **How it showed.** `import` of 2 million UUID elements succeeded, and the result had a gap and no anomaly.
 

@@ -1,6 +1,6 @@
 # Two limits of the Jepsen reader had holes
 
-**Found by** reading, and reproduced by a developer.
+**Found by** reading, and then reproduced.
 
 **How it showed.** Deeply nested `[#_` overflowed the stack. An operation of over 16 MiB was accepted.
 

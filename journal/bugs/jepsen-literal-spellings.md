@@ -1,6 +1,6 @@
 # Spellings of a character, an instant or a surrogate compared wrongly
 
-**Found by** an independent tester of the checker, by reading.
+**Found by** an independent test of the checker, by reading.
 
 **How it showed.** In a Jepsen history, `\a` differed from `\u0061`, and `#inst "2026"` from `#inst "2026-01-01T00:00:00Z"`, which gave a false `garbage-read`. `"\ud800"` equalled `"\\ud800"`, which hid one.
 

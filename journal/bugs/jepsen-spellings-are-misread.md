@@ -1,6 +1,6 @@
 # The Jepsen reader misread two spellings
 
-**Found by** reading, and reproduced by a developer.
+**Found by** reading, and then reproduced.
 
 **How it showed.** `#:a{:b 1}` and `{:a/b 1}` were different keys, which gives a false `garbage-read`. `[:r 1 :timeout]` in an `:info` gave exit code 254, although such results are documented as ignored.
 

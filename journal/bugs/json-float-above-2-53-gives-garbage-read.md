@@ -1,6 +1,6 @@
 # A rounded JSON number gave a garbage read
 
-**Found by** an independent tester of the checker.
+**Found by** an independent test of the checker.
 
 **How it showed.** The element `9007199254740992.0` gave `garbage-read`, while `9.007199254740992e15` is refused as possibly rounded.
 

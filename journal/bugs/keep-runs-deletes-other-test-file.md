@@ -1,6 +1,6 @@
 # `keep-runs` deleted another test file's runs
 
-**Found by** an independent tester of retention.
+**Found by** an independent test of retention.
 
 **How it showed.** A run of `suite-b/test.yaml` deleted the proofs of `suite-a/test.yaml`, which had no `keep-runs`.
 

@@ -1,6 +1,6 @@
 # `keep-runs` deleted a run that `heal` needed
 
-**Found by** an independent tester of the operator's commands.
+**Found by** an independent test of the operator's commands.
 
 **How it showed.** The nodes of a `--leave-db-running` run lost their directory and ran on, and no `heal` could stop them. Reading showed the same for a run with a stuck fault.
 

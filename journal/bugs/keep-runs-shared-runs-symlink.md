@@ -1,6 +1,6 @@
 # `keep-runs` deleted another project's runs behind a symbolic link
 
-**Found by** an independent tester of the operator's tools, in the first fix of `keep-runs`.
+**Found by** an independent test of the operator's tools, in the first fix of `keep-runs`.
 
 **How it showed.** Two projects each had a `test.yaml`, and a link `runs` to one directory. One project's `keep-runs: 1` deleted the other's proofs.
 

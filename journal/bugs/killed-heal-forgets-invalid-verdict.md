@@ -1,6 +1,6 @@
 # A killed `heal` turned `invalid` into `unknown`
 
-**Found by** an independent tester of the fixes to `heal`.
+**Found by** an independent test of the fixes to `heal`.
 
 **How it showed.** A fleet run exited with 1 [without its proofs](invalid-run-without-proof-is-final.md). Its `heal` got SIGKILL, and `status` then exited with 2. So did a second `heal` whose check timed out. The history was intact.
 

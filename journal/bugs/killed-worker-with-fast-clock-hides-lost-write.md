@@ -1,6 +1,6 @@
 # A killed worker's fast clock hid a lost write
 
-**Found by** an independent tester of clocks.
+**Found by** an independent test of clocks.
 
 **How it showed.** The database lost an acknowledged append of a worker process that had a fast wall clock and was then killed. 3 of 11 runs ended `valid`.
 

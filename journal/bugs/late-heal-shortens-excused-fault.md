@@ -1,6 +1,6 @@
 # A late `heal` made a correct database unknown
 
-**Found by** an independent tester of the fix for [a standby's wall clock](standby-clock-changes-coverage.md), which caused it.
+**Found by** an independent test of the fix for [a standby's wall clock](standby-clock-changes-coverage.md), which caused it.
 
 **How it showed.** The coordinator died 2 s into a partition of 20 s. The workers finished the plan, and the agents abandoned the run. After `heal`, a correct store exited 2, with "stopped committing".
 

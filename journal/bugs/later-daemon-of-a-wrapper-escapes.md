@@ -1,6 +1,6 @@
 # A daemon escapes a crash and outlives the run if its parent counts as a manager
 
-**Found by** an independent tester of [the fix for shared service managers](fault-hits-shared-service-manager.md), which caused it.
+**Found by** an independent test of [the fix for shared service managers](fault-hits-shared-service-manager.md), which caused it.
 
 **How it showed.** A service's wrapper ran its server under `setsid`, and started a daemon 2 s later. The daemon survived a `crash` and the final stop. So did one that a second node's service started under a shared supervisord, before its start command had returned.
 

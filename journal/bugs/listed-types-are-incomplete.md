@@ -1,6 +1,6 @@
 # Three suspicions about unlisted anomalies
 
-**Found by** reading. A developer reproduced each, and none gives a wrong verdict.
+**Found by** reading. Each was reproduced, and none gives a wrong verdict.
 
 | Suspicion | Observation | Why the verdict holds |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A pattern with `^` missed a line after a hole of NUL bytes
 
-**Found by** a developer, as a limit of [the fix for NUL bytes in a line](nul-byte-splits-log-line.md).
+**Found as** a limit of [the fix for NUL bytes in a line](nul-byte-splits-log-line.md).
 
 **How it showed.** A log had an unterminated line, 4,096 NUL bytes and `PANIC`, as a crash or a truncation can leave it. `^PANIC$` did not match.
 

@@ -1,6 +1,6 @@
 # A correct database's reads exceeded the limit of a transaction
 
-**Found by** reading, and reproduced by a developer.
+**Found by** reading, and then reproduced.
 
 **How it showed.** With 1,000 micro-operations, `live-keys: 1` and `appends-per-key: 10000`, the reference store had 3 of 114 transactions recorded as indeterminate: "the reads returned 3254661 elements, but the limit is 3145728". They had committed, and their reads were not checked.
 

@@ -1,6 +1,6 @@
 # The loss of a machine withdrew a lag that the first reads had shown
 
-**Found by** an independent tester of the sweep, and separately by an independent auditor of the promises.
+**Found by** an independent test of the sweep, and separately by an independent audit of the promises.
 
 **How it showed.** The sweep's first reads showed that a replica lacked most appends. Its machine failed before the first reread, the node became `exempt`, and the run exited with 0.
 

@@ -1,6 +1,6 @@
 # A failed stop passed if the agent was down when the server exited
 
-**Found by** a developer, who tested a limit of [the continued stop](agent-crash-leaves-stop-unobserved.md).
+**Found by** testing a limit of [the continued stop](agent-crash-leaves-stop-unobserved.md).
 
 **How it showed.** The agent died during a stop under `output=$(server); exit 0`. The server exited with 101, and the restarted agent journaled a clean stop. Without the agent's crash, the server's code counts.
 

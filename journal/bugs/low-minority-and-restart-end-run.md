@@ -1,6 +1,6 @@
 # One short disk and another recorder's restart ended the run
 
-**Found by** an independent tester of the recording.
+**Found by** an independent test of the recording.
 
 **How it showed.** With one of three disks low or full, a restart of another recorder ended the workload within a second, as out of disk space.
 

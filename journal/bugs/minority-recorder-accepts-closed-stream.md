@@ -1,6 +1,6 @@
 # One recorder could add a late commit to a closed stream
 
-**Found by** the developer who [added the closure](unreachable-worker-appends-after-sweep.md), and reproduced by another in the recorders' simulator. It was not tried with real processes.
+**Found during** [the addition of the closure](unreachable-worker-appends-after-sweep.md), and reproduced by another in the recorders' simulator. It was not tried with real processes.
 
 **How it shows.** A worker's machine hangs before the sweep, and resumes between the last listing and the seal with a commit. Two recorders refuse the batch. The third has not heard of the closure, as when it hung on the same machine, and stores it.
 Its peers copy the batch, so the seal includes an append that no step read. The run of a correct database exits with 2. Nothing is lost, and no verdict is wrong.

@@ -1,6 +1,6 @@
 # A fault that missed one target had no detail
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** A clock offset on n1 and n2 began while n2 was down. It was reported as effective on both.
 

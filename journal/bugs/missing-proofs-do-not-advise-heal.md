@@ -1,6 +1,6 @@
 # A run named the directory of proofs that had not arrived
 
-**Found by** an independent tester of the fixes to `heal`.
+**Found by** an independent test of the fixes to `heal`.
 
 **How it showed.** A fleet run lost its checker at the seal, and exited with 1. It printed "The proofs are in RUN/proofs", which was empty, and did not mention `heal`.
 

@@ -1,6 +1,6 @@
 # `model-verdicts` depended on the checked models
 
-**Found by** an independent tester's reading, and reproduced by a developer in a unit test, which showed two more cases.
+**Found by** an independent review, and reproduced in a unit test, which showed two more cases.
 
 **How it showed.** An entry differed from a check of that model alone:
 

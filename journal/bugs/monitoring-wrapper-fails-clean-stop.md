@@ -1,6 +1,6 @@
 # A wrapper that polls its server failed a clean stop
 
-**Found by** an independent tester of the fix for [wrappers' traps](clean-stop-signals-wrapper-after-server-exit.md), which caused it.
+**Found by** an independent test of the fix for [wrappers' traps](clean-stop-signals-wrapper-after-server-exit.md), which caused it.
 
 **How it showed.** A wrapper checked every 2 s that Redis was alive. In the stop it reported an unrequested exit, and the run exited with 4.
 

@@ -1,6 +1,6 @@
-# A worker process that moved escaped a partition of the clients (S7)
+# A worker process that moved escaped a partition of the clients
 
-**Found by** an independent tester of the faults.
+**Found by** an independent test of the faults.
 
 **How it showed.** A worker's machine was lost during a `clients` partition. The process moved and committed 1,040 transactions, while the fault was reported as active.
 

@@ -1,6 +1,6 @@
 # The nightly recipe fetched no history if a machine was absent
 
-**Found by** an independent tester of fleets, with `bash -e` and not on GitHub.
+**Found by** an independent test of fleets, with `bash -e` and not on GitHub.
 
 **How it showed.** An invalid run lost a worker machine. After the recipe of docs/fleet.md, the run directory had no history.
 

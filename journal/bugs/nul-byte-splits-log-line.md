@@ -1,6 +1,6 @@
 # A NUL byte hid a log line from its pattern
 
-**Found by** an independent tester of the health checks.
+**Found by** an independent test of the health checks.
 
 **How it showed.** `ERROR.*corrupt` did not match a line with a NUL in a key between those words, and the run exited with 0.
 

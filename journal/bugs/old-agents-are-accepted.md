@@ -1,6 +1,6 @@
 # Agents of the previous release were accepted
 
-**Found by** an independent tester of upgrades, before the changed messages were released.
+**Found by** an independent test of upgrades, before the changed messages were released.
 
 **How it showed.** A new coordinator ran its whole workload with old agents, and exited 255 in the sweep.
 

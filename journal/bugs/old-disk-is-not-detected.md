@@ -1,6 +1,6 @@
 # An old disk voted although a running process knew what it lacked
 
-**Found by** an independent tester of the recording, as the open cases of [two](replacement-trusts-old-disk.md) [bugs](replacement-discards-its-catch-up-target.md).
+**Found by** an independent test of the recording, as the open cases of [two](replacement-trusts-old-disk.md) [bugs](replacement-discards-its-catch-up-target.md).
 
 **How it showed.** One recorder was replaced, and the only other one with a batch restarted with an old disk. All three became active without the batch, and the history had no gap.
 

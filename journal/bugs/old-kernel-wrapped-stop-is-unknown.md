@@ -1,6 +1,6 @@
 # Before Linux 6.15, correct wrapped servers ended as `unknown`
 
-**Found by** an independent tester of [the stop rule](../stop-rule.md), which caused it.
+**Found by** an independent test of [the stop rule](../stop-rule.md), which caused it.
 
 **How it showed.** With `PIDFD_GET_INFO` failing, every run of a daemon, or of a Python restart loop that relays its server's output, exited with 2.
 

@@ -1,6 +1,6 @@
 # One cut link disabled a process's real-time order
 
-**Found by** an independent tester of the recording, in two of two runs.
+**Found by** an independent test of the recording, in two of two runs.
 
 **How it showed.** One of two worker machines never reached one of three recorders. Its cluster returned reads that were 500 ms stale, and the run exited with 0.
 

@@ -1,6 +1,6 @@
 # A replaced worker process kept running, so the run exceeded its rate
 
-**Found by** an independent tester of the recording, as a suspicion about a dead agent. That case holds, because the process exits with its agent.
+**Found by** an independent test of the recording, as a suspicion about a dead agent. That case holds, because the process exits with its agent.
 
 **How it showed.** The link between the coordinator and one of two worker machines was cut. A run of 60 s at a `rate` of 100 ran 8,879 transactions.
 

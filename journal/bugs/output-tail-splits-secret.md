@@ -1,6 +1,6 @@
 # The end of a long secret reached the reports
 
-**Found by** an independent tester of the security promises.
+**Found by** an independent test of the security promises.
 
 **How it showed.** A node logged a token of 900 characters 12 times, and died. The verdict and the reports quoted the token's last 380 characters.
 

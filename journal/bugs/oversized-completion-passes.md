@@ -1,6 +1,6 @@
 # A huge corrupt read killed its worker, and the run passed
 
-**Found by** reading (S29), and reproduced by an independent tester of the recording.
+**Found by** reading, and reproduced by an independent test of the recording.
 
 **How it showed.** One committed read had 4.5 million garbage elements. The worker exited, the read became indeterminate, and the run was `valid`.
 

@@ -1,6 +1,6 @@
 # A partition omitted the links of an absent agent
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** While the agent of n3 restarted, a partition of n1 left n1 and n3 connected, and was reported as effective.
 

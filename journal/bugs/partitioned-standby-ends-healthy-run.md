@@ -1,6 +1,6 @@
 # A standby that was cut off ended a healthy run
 
-**Found by** an independent tester who audited the known issues.
+**Found by** an independent audit of the known issues.
 
 **How it showed.** The standby lost its links to the coordinator and the recorders, but not to the other agents. It got no epoch, and ended the run on those agents.
 

@@ -1,6 +1,6 @@
 # A password's first letter was redacted everywhere
 
-**Found by** an independent reviewer of [the fix for delimited secrets](semicolon-after-password-defeats-redaction.md).
+**Found by** an independent review of [the fix for delimited secrets](semicolon-after-password-defeats-redaction.md).
 
 **How it showed.** With `DB_PASSWORD=e,Xk29fjQw` in a command, every `e` of the node's log became `[redacted]`.
 

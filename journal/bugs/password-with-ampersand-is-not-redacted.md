@@ -1,6 +1,6 @@
 # A password with `&` or a space was redacted only in part
 
-**Found by** an independent tester of the fixes to redaction.
+**Found by** an independent test of the fixes to redaction.
 
 **How it showed.** A command had `Server=db;Password=Qx&VALUE;Pooling=true`, and the node logged it. The logs and the report had `[redacted]&VALUE`.
 

@@ -1,6 +1,6 @@
 # A sweep that timed out on a paused checker was sealed
 
-**Found by** a single run with SIGSTOP of the only checker and `timeouts.check: 20s`. A developer reproduced it in the simulator.
+**Found by** a single run with SIGSTOP of the only checker and `timeouts.check: 20s`. It was reproduced in the simulator.
 
 **How it showed.** The sweep got no keys to reread. The run was sealed, so `isoproof heal` could not repeat the sweep.
 

@@ -1,6 +1,6 @@
 # A paused worker process appended after the sweep
 
-**Found by** a tester, who sent SIGSTOP to a worker process from 3 s before the workload's end until the sweep had read.
+**Found by** a test that sent SIGSTOP to a worker process from 3 s before the workload's end until the sweep had read.
 
 **How it showed.** The process ran its recorded invocations when it resumed. The run of a correct store was sealed and `unknown`, with "A write is lost or delayed".
 

@@ -1,6 +1,6 @@
 # A wrong password through PgBouncer gave 2 instead of 254
 
-**Found by** an independent tester of the plugins.
+**Found by** an independent test of the plugins.
 
 **How it showed.** The run waited for `timeouts.startup` and exited with 2. Without the pooler, it exited with 254.
 

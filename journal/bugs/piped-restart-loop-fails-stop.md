@@ -1,6 +1,6 @@
 # A correct server in a piped restart loop failed its stop
 
-**Found by** an independent tester of [the stop rule](../stop-rule.md), which caused it.
+**Found by** an independent test of [the stop rule](../stop-rule.md), which caused it.
 
 **How it showed.** Under `while :; do server; sleep 1; done | tee log`, a correct server with a shutdown of 6 s and a stop timeout of 20 s gave exit code 4. So did a loop with an EXIT trap.
 

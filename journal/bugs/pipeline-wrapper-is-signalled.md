@@ -1,6 +1,6 @@
 # A wrapper with `server | tee` was signalled before it could exit
 
-**Found by** an independent tester of the fixes for stops under wrappers, which caused it.
+**Found by** an independent test of the fixes for stops under wrappers, which caused it.
 
 **How it showed.** With `trap 'exit 130' TERM`, a clean stop gave 4. With an EXIT trap, a failing step after the server was cut short, and the run passed.
 

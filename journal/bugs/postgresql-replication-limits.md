@@ -1,6 +1,6 @@
 # The `postgresql` plugin could not start 12 nodes
 
-**Found by** an independent tester of the plugins.
+**Found by** an independent test of the plugins.
 
 **How it showed.** With 12 nodes, the run exited with 254: "all replication slots are in use". With 9, a replica's first start failed.
 

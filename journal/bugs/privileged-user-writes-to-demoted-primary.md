@@ -1,6 +1,6 @@
 # A privileged account kept writing to a demoted primary
 
-**Found by** an independent tester of the connectors, in [the fix for switchovers](sql-workers-stay-on-demoted-primary.md).
+**Found by** an independent test of the connectors, in [the fix for switchovers](sql-workers-stay-on-demoted-primary.md).
 
 **How it showed.** With `user: root` on two attached MariaDB servers, the workers wrote to the old primary after a planned switchover. The servers diverged, and a correct database was `invalid`.
 

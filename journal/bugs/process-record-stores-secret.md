@@ -1,6 +1,6 @@
 # An agent without the secrets stored a node's output in its record
 
-**Found by** an independent tester of secrets.
+**Found by** an independent test of secrets.
 
 **How it showed.** A node that was left running logged its password and died. The clean-up deleted its log, but `processes/n1.json` kept the password.
 

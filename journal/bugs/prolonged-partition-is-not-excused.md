@@ -1,6 +1,6 @@
 # A partition that a takeover prolongs counts against the database
 
-**Found by** an independent tester of the dating of faults.
+**Found by** an independent test of the dating of faults.
 
 **How it showed.** The coordinator failed during a `clients` partition of 2 s in a run of 24 s, so the partition lasted until its lease expired, 10 s later. A correct store lost two of its four windows, and exited with 2. Similar runs lost one window or none, depending on where the windows began.
 

@@ -1,6 +1,6 @@
 # The reference store trusted another user's file
 
-**Found by** reading (S15).
+**Found by** reading.
 
 **How it showed.** A unit test showed that a node takes its recovery bounds from a file in `/dev/shm` whoever owns it.
 
@@ -8,6 +8,6 @@
 
 **Fix.** A node refuses a file that its user does not own.
 
-The rest of S15 is no bug. An independent tester corrupted the middle of one node's log: the node cut it off and caught up, and the run was valid. Corrupting all three lost writes, and the run proved that. Two runs left no file in `/dev/shm`.
+A corrupt log is no such case. An independent test corrupted the middle of one node's log: the node cut it off and caught up, and the run was valid. Corrupting all three lost writes, and the run proved that. Two runs left no file in `/dev/shm`.
 
 **Test.** `BoundsFileTest.refusesTheFileOfAnotherUser`.

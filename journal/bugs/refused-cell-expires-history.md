@@ -1,6 +1,6 @@
 # A refused run with cells made an agent delete a retained history
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** With `retained-run-count: 2`, the cells' coordinators refused the second of three runs. The agents deleted the first.
 

@@ -1,6 +1,6 @@
 # A `heal` that exited with 254 made the run impossible to finish
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** A run's processes died, and the first `heal` lacked the password's variable, or found the coordinator's port in use. The second printed "No fault remains." and did not resume the run. `status` exited with 254 for ever.
 

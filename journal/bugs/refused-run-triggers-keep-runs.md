@@ -1,6 +1,6 @@
 # A refused run deleted the last finished run
 
-**Found by** an independent tester of the operator's commands.
+**Found by** an independent test of the operator's commands.
 
 **How it showed.** With `keep-runs: 1`, a run that was refused for lack of disk space deleted the previous run's history and proofs.
 

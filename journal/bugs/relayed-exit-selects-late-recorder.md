@@ -1,6 +1,6 @@
 # After an outage of all processes, the timeline waited for r1
 
-**Found by** an independent tester of the recording.
+**Found by** an independent test of the recording.
 
 **How it showed.** All workers and recorders crashed, and r1 returned about 30 s after the workers. Reads that were 500 ms stale in that time were announced as an anomaly, and the run exited with 0.
 

@@ -1,6 +1,6 @@
 # A second `fetch` destroyed the only whole copy
 
-**Found by** an independent tester of the operator's commands.
+**Found by** an independent test of the operator's commands.
 
 **How it showed.** After a verified fetch, the agent's copy was corrupted. A second `fetch` copied it over the local one, and an invalid run became `unknown`.
 

@@ -1,6 +1,6 @@
 # A replaced worker's statuses were applied to its replacement
 
-**Found by** an independent tester of the workers, from the code, and reproduced in the simulator.
+**Found by** an independent test of the workers, from the code, and reproduced in the simulator.
 
 **How it showed.** A worker process died during a takeover, and its last statuses arrived after its restart on the same agent. The new process was told that it was 84 s behind its `rate`, 42 s into the run. A stale status could also have it restarted again.
 

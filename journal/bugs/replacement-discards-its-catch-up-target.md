@@ -1,6 +1,6 @@
 # A replacement discarded its catch-up target
 
-**Found by** an independent tester of the recording, once, under random failures.
+**Found by** an independent test of the recording, once, under random failures.
 
 **How it showed.** r1's machine froze, and r1 moved to a spare. Before the new r1 had caught up, r2 restarted with a corrupt disk.
 Both reported `MAJORITY_LOST`, and the run ended `unknown` with a gap, although r3 held every recorded batch.
@@ -20,7 +20,7 @@ Now a recorder that is replaced at its first location runs a `ReplacedDiskSource
 
 **Cost.** A summary has one more number. A lost majority that includes such a replacement ends the run after `timeouts.recorder-majority` instead of at once.
 
-An independent tester of this fix rebooted the replaced machine with an old disk, and a correct store got `garbage-read`. So only a disk with its watermark is offered.
+An independent test of this fix rebooted the replaced machine with an old disk, and a correct store got `garbage-read`. So only a disk with its watermark is offered.
 
 **Limit.** The reports, the watermark and the first location are kept in memory. After a reboot of the replaced machine, a second move, a restart of the replacement or of the intact peers, or a takeover, two of three recorders have lost data, which exceeds guarantee P1, and the run is `unknown`. So it is if a running writer knows of a batch that only the replaced disk has.
 

@@ -1,6 +1,6 @@
 # A replacement coordinator reopened a finished cell, and the root left it open
 
-**Found by** an independent tester of the fixes to cells.
+**Found by** an independent test of the fixes to cells.
 
 **How it showed.** The root's links to a cell's two coordinator machines were cut while the cell finished, and returned after the root had started a replacement. The run exited 0, but the cell's recorder still ran, and `fetch` exited 254.
 

@@ -1,6 +1,6 @@
 # A replacement gave up the only whole copy
 
-**Found by** an independent tester of the recording, in two of two runs.
+**Found by** an independent test of the recording, in two of two runs.
 
 **How it showed.** r3 was paused for 8 s. Then r1's machine was off for 25 s, and r2, r3, the worker process and the coordinator restarted, r2 with its disk of 8 s earlier. r1 moved to a spare. The sealed history lacked 1,622 calls and had no gap, so a correct store failed with `garbage-read`.
 A first fix only delayed such a move for 150 s. After a longer outage the operations were still lost without a gap, and the run could pass.
@@ -22,7 +22,7 @@ A disk below its watermark counts as damaged, so a rollback without a reboot is 
 
 A `heal` that had missed a standby's move relied on moving that recorder again, which now needs a proof. So recorders store their peers' moves in `PlacementFile`, and it learns them.
 
-An independent tester of this fix found two regressions. The seal stopped the workers before it had a majority, which destroyed the third proof; it now waits first (`workersThatProveTheCopiesRunUntilTheSealHasAMajority`). A recorder that missed the seal left its watermark; its agent now deletes that (`RetentionTest`).
+An independent test of this fix found two regressions. The seal stopped the workers before it had a majority, which destroyed the third proof; it now waits first (`workersThatProveTheCopiesRunUntilTheSealHasAMajority`). A recorder that missed the seal left its watermark; its agent now deletes that (`RetentionTest`).
 
 **Cost.** If one of three machines is lost for good, another reboots before the move, and a worker process or the coordinator ends too, a correct database gets `unknown`. An operator can accept the risk with an empty agent in the lost one's name.
 A recorder makes one more system call for each commit, and an unsealed run leaves a 16-byte file in `/dev/shm` for each recorder. After a mere restart of processes, the move no longer waits 150 s.

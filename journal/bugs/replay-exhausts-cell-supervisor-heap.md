@@ -1,6 +1,6 @@
 # A replay exhausted the heap of a cell's supervisor
 
-**Found by** an independent tester of the cells.
+**Found by** an independent test of the cells.
 
 **How it showed.** With 60,000 faults in each cell, `--replay` ended before its workload with `OutOfMemoryError`. The original run had started.
 

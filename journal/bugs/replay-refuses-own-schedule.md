@@ -1,6 +1,6 @@
 # `--replay` refused a schedule that `run` had written
 
-**Found by** an independent tester of the cells.
+**Found by** an independent test of the cells.
 
 **How it showed.** 150 clusters for two hours plan 180,000 of the 1,000,000 permitted faults. Replaying that run exited with 254.
 

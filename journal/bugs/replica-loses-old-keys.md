@@ -1,6 +1,6 @@
 # Replicas that had lost old keys passed `convergence`
 
-**Found by** an independent tester of the sweep.
+**Found by** an independent test of the sweep.
 
 **How it showed.** Two of three replicas permanently lacked 1,100 committed appends of 500 old keys, and the run exited with 0.
 

@@ -1,6 +1,6 @@
 # `report` replaced a verdict with that of a partial copy
 
-**Found by** reading, and reproduced by an independent tester.
+**Found by** reading, and reproduced by an independent test.
 
 **How it showed.** A run was fetched unsealed, and `heal` later finished it as invalid. `report` checked the outdated copy and wrote `unknown`, while `status` exited with 1.
 

@@ -1,6 +1,6 @@
 # A second restart made an exposed old disk look intact again
 
-**Found by** an independent tester of the recording, by reading.
+**Found by** an independent test of the recording, by reading.
 
 **How it showed.** A recorder with an old disk had learned from a writer what it lacked, and restarted after the writer had ended. It reported a complete disk, and a reader counted its directory as intact, so the missing batches left no gap.
 

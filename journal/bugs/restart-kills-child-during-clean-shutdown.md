@@ -1,6 +1,6 @@
 # A restart killed a child during its clean shutdown
 
-**Found by** an independent tester.
+**Found by** an independent test.
 
 **How it showed.** A server passed SIGTERM on to its storage process and exited. The agent killed that process before it had saved, so a correct database was invalid with `lost-write`, and `node-exits` passed.
 

@@ -1,6 +1,6 @@
-# A restart of a joining Galera node is unhealthy (S24): MariaDB's defect
+# A restart of a joining Galera node is unhealthy: MariaDB's defect
 
-**Found by** an independent tester of the faults.
+**Found by** an independent test of the faults.
 
 **How it showed.** A scheduled `restart` came within a second of the heal of a crash. mariadbd logged no shutdown, joined its cluster, and was killed after 60 s. The run was `unhealthy`.
 
@@ -11,6 +11,6 @@
 | After the log line `mariadbd: ready for connections` | A normal shutdown within 1 s, 3 of 3 |
 | After the log line `gcomm: connecting` | The server synced with its cluster, logged no shutdown, and still ran after 65 s, 3 of 3 |
 
-In the tester's run, the hung server had no pending signal, so it had received the first. A second SIGTERM after 25 s did not end it within 8 s, 3 of 3. So repeating the signal is no remedy, and a service manager would have to kill the server too. `node-exits` exists to report such a stop. Excusing the stops of nodes that are not yet ready would hide it.
+In the test's run, the hung server had no pending signal, so it had received the first. A second SIGTERM after 25 s did not end it within 8 s, 3 of 3. So repeating the signal is no remedy, and a service manager would have to kill the server too. `node-exits` exists to report such a stop. Excusing the stops of nodes that are not yet ready would hide it.
 
 **Change.** docs/databases.md lists it under Limits.

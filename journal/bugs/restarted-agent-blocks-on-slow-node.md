@@ -1,6 +1,6 @@
 # A restarted agent stayed away while a node stopped or started
 
-**Found by** an independent tester of the fixes to faults.
+**Found by** an independent test of the fixes to faults.
 
 **How it showed.** An agent crashed 3 s into a permitted shutdown of 42 s, and its successor connected 40 s later. In another run it crashed during a service's start of 50 s, and another node's pause of 8 s lasted 49 s. Both correct databases exited 2. The previous release was back within seconds.
 

@@ -1,6 +1,6 @@
 # The exit code of a server that its wrapper restarted in a stop was ignored
 
-**Found by** a developer, by reading.
+**Found by** reading.
 
 **How it showed.** A restart loop's first server exited with 0, its second with 101, and the stop passed. A trap with `kill -9` killed the second server unnoticed.
 

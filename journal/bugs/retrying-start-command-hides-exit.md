@@ -1,6 +1,6 @@
 # A start command that retries hides its server's exit
 
-**Found by** an independent tester of [the fix for restart loops](exit-before-readiness-has-no-event.md), on Redis.
+**Found by** an independent test of [the fix for restart loops](exit-before-readiness-has-no-event.md), on Redis.
 
 **How it showed.** After a `crash`, a service's server committed about 140 transactions and got SIGSEGV. Its start command launched another server and succeeded. The run exited with 0.
 

@@ -1,6 +1,6 @@
 # A cell's returned coordinator blocked the next run
 
-**Found by** an independent tester of the cells.
+**Found by** an independent test of the cells.
 
 **How it showed.** The machine of a cell's coordinator was cut off until the run had ended. After its return, the next run was refused because the fleet was in use.
 

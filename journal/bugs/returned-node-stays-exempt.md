@@ -1,6 +1,6 @@
 # A machine that returned after the sweep was neither read nor counted as lost
 
-**Found by** an independent auditor of the promises.
+**Found by** an independent audit of the promises.
 
 **How it showed.** The machine of a diverged replica was unreachable during the sweep and returned during the final stop. The run exited with 0 under `fleet.max-lost: 0`.
 

@@ -1,6 +1,6 @@
 # A returning coordinator exited with another code than its standby
 
-**Found by** an independent tester who audited fleets under failures. The codes also differed in 7 of 74 random runs.
+**Found by** an independent audit of fleets under failures. The codes also differed in 7 of 74 random runs.
 
 **How it showed.** The standby finished the run and exited with 1. The first coordinator came back later, found nobody, and exited with 2.
 

@@ -1,6 +1,6 @@
 # A recorder that returned erased the real-time order of its absence
 
-**Found by** an independent tester of the recording.
+**Found by** an independent test of the recording.
 
 **How it showed.** A store returned reads that were 500 ms stale while one of three recorders was absent. The run printed `anomaly proven: G-single-item-realtime`, the recorder returned, and the run exited with 0.
 

@@ -1,6 +1,6 @@
 # Rolled-back timeouts multiplied the time of a check
 
-**Found by** an independent tester of the checker.
+**Found by** an independent test of the checker.
 
 **How it showed.** 5,000 timed-out appends were read, and then rolled back before the sweep. `check --all-models`, the default for runs, gave no verdict in 120 s.
 

@@ -1,6 +1,6 @@
 # Another node's answer cleared a node's lag
 
-**Found by** an independent tester of the sweep.
+**Found by** an independent test of the sweep.
 
 **How it showed.** A replica stopped replicating, and several passes saw that. The driver then routed its reads to the primary, and the run exited with 0.
 

@@ -1,6 +1,6 @@
-# A firewall's reload disabled partitions (S7)
+# A firewall's reload disabled partitions
 
-**Found by** an independent tester of the faults.
+**Found by** an independent test of the faults.
 
 **How it showed.** After `nft flush ruleset` on the node machines, no partition had an effect. A flush during a partition ended it, yet it was reported with its whole duration.
 

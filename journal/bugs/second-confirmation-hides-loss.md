@@ -1,6 +1,6 @@
 # Another process's confirming append hid a loss from the coordinator
 
-**Found by** an independent reviewer, by reading. The simulator then reproduced it.
+**Found by** an independent review, by reading. The simulator then reproduced it.
 
 **How it showed.** A confirming append committed without an answer, and its worker process died. The next process's list had the expected length, so the sweep took 63 s instead of under 30, and could blame every node under `convergence`.
 

@@ -1,6 +1,6 @@
 # The live checker's heap grew with segments times streams
 
-**Found by** an estimate in `network-checker.md`, and reproduced by a developer.
+**Found by** an estimate in `network-checker.md`, and then reproduced.
 
 **How it showed.** 800 stored segments of 5,000 streams each kept 221 MB of heap, about 50 bytes for each stream of each segment. At ten segments a second, 1,000 worker processes would add 1.8 GB an hour.
 

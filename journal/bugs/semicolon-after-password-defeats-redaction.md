@@ -1,6 +1,6 @@
 # A password followed by a semicolon was not redacted
 
-**Found by** an independent tester of the security promises.
+**Found by** an independent test of the security promises.
 
 **How it showed.** After `export DB_PASSWORD=VALUE;` in a start command, the value reached the logs, `junit.xml` and the report. Reading showed that a quoted password with a space was redacted only up to the space.
 

@@ -1,6 +1,6 @@
 # A password of up to three characters was not redacted before `,` or `&`
 
-**Found by** a developer, as a limit of [the fix for short prefixes](password-prefix-corrupts-logs.md).
+**Found as** a limit of [the fix for short prefixes](password-prefix-corrupts-logs.md).
 
 **How it showed.** With `--auth password=x7q,user=tester` in a command, `x7q` stayed in redacted text.
 

@@ -1,6 +1,6 @@
 # The simulator's oracle excused more than the documents do
 
-**Found by** an independent reviewer of the tests, who read the oracle.
+**Found by** an independent review of the tests, who read the oracle.
 
 | Excuse | Now |
 |---|---|

@@ -1,6 +1,6 @@
 # Simultaneous faults on a minority stopped a majority
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** Three faults with the same start stopped 3 of 5 nodes.
 

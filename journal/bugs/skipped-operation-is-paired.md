@@ -1,6 +1,6 @@
 # A skipped operation ended a transaction
 
-**Found by** an independent tester of the checker.
+**Found by** an independent test of the checker.
 
 **How it showed.** An operation such as `{:type :fail :f :close :process 0}` is documented as skipped. It gave a false G1a, a gap or exit code 254.
 

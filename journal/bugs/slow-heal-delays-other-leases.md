@@ -1,6 +1,6 @@
 # A slow heal delayed other leases
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** Without a coordinator, a pause with a lease of 14 s lasted 53 s, because another node's start command took 40 s.
 

@@ -1,6 +1,6 @@
 # A recorder behind a slow link never caught up
 
-**Found by** reading, and reproduced by an independent tester of the recording.
+**Found by** reading, and reproduced by an independent test of the recording.
 
 **How it showed.** At 2 Mbit/s, a recorder had 0.28 of 5.1 MB after 150 s, although its link had carried 35 MB.
 

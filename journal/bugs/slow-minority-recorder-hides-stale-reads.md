@@ -1,6 +1,6 @@
 # A slow minority recorder hid stale reads
 
-**Found by** an independent tester of the recording.
+**Found by** an independent test of the recording.
 
 **How it showed.** With a congested link to one of three recorders, reads that were 300 ms stale passed `strict-serializable`. The widest clock-skew bound was 6 s.
 

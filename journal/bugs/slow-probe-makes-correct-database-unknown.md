@@ -1,6 +1,6 @@
 # A slow but successful probe made a correct database `unknown`
 
-**Found by** an independent tester of the sweep.
+**Found by** an independent test of the sweep.
 
 **How it showed.** With `workload.timeout: 20s`, a correct store committed the sweep's first probe after 8 s. The run exited 2, with "A write is lost or delayed".
 

@@ -1,6 +1,6 @@
 # Long node logs reached the run directory unredacted
 
-**Found by** an independent tester of fleets.
+**Found by** an independent test of fleets.
 
 **How it showed.** Three nodes on one machine each printed the password and 70 million lines. The coordinator printed that their agent "did not confirm the end of the run". One collected log had the password, and another was truncated.
 

@@ -1,6 +1,6 @@
 # Slow reports attributed an earlier commit to a failed start
 
-**Found by** an independent tester of the health checks, on a fleet with a delaying proxy.
+**Found by** an independent test of the health checks, on a fleet with a delaying proxy.
 
 **How it showed.** The reports of the workers' agent took 0.4 s. After a `crash`, a start that never listened "committed a transaction after its restart", and a correct database exited with 4.
 

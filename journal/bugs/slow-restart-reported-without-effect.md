@@ -1,6 +1,6 @@
 # A slow restart was reported as without effect
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** A clean shutdown of 95 s, within the plugin's 180 s, gave a fault without effect and exit code 2.
 

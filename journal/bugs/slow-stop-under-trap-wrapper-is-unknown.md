@@ -1,6 +1,6 @@
 # A slow shutdown under a wrapper with a trap made the run unknown
 
-**Found by** an independent tester of the fix for [lost exit codes](wrapper-exit-code-lost-in-stop.md), which caused it.
+**Found by** an independent test of the fix for [lost exit codes](wrapper-exit-code-lost-in-stop.md), which caused it.
 
 **How it showed.** A server exited with 0 after 65% of the stop timeout, under a bash wrapper with an EXIT trap. The run exited with 2.
 

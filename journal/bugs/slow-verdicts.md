@@ -1,6 +1,6 @@
 # Two slow verdicts
 
-**Found by** measurements, and examined by a developer. Neither is changed.
+**Found by** measurements. Neither is changed.
 
 ## Concatenated files with `--clock-skew`
 

@@ -1,6 +1,6 @@
 # The space check admitted runs that do not fit
 
-**Found by** an independent reader of the documents (S17).
+**Found by** an independent review of the documents.
 
 **How it showed.** A run needed 20 bytes free for each transaction, but one with 20 clusters had been measured at 26, and one with 8 to 12 micro-operations at 34. Such a run would end early, as `unknown`.
 

@@ -1,6 +1,6 @@
 # A password in an SQL literal was not redacted
 
-**Found by** an independent tester of the security promises.
+**Found by** an independent test of the security promises.
 
 **How it showed.** A password with an apostrophe stayed in a log that had it as `'it''s'`.
 

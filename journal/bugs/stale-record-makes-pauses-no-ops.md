@@ -1,6 +1,6 @@
 # A stale process record made later pauses do nothing
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** A pause was healed on a full disk, and the agent restarted. The next pause sent no signal, was reported as effective, and ended stuck.
 

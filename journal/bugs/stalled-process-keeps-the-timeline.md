@@ -1,6 +1,6 @@
 # A stalled, isolated process kept the timeline
 
-**Found by** an independent tester of the timeline, in two of two runs.
+**Found by** an independent test of the timeline, in two of two runs.
 
 **How it showed.** At 15 transactions a second, the machine of the worker process and of one recorder is isolated for 20 s. The process is replaced after 17 s, and its replacement's reads are 1 s stale for the remaining 3 s. The machine returns, and the run exits with 0. If it never returns, the run exits with 1.
 

@@ -1,6 +1,6 @@
 # One stalled replica cancelled the sweep of `heal`
 
-**Found by** an independent reviewer, by reading, and reproduced by an independent tester of the operator's tools.
+**Found by** an independent review, by reading, and reproduced by an independent test of the operator's tools.
 
 **How it showed.** A replica stalled before it applied the marker. `heal` said that its data was not this run's, swept no node, and sealed the history as `unknown`. Undisturbed, the run exited with 4.
 

@@ -1,6 +1,6 @@
 # A standby's wall clock decided whether a fault excused an outage
 
-**Found by** an independent tester of the sweep and the outcome.
+**Found by** an independent test of the sweep and the outcome.
 
 **How it showed.** A standby whose wall clock was 60 s behind took over during a partition, and healed it. A correct store exited 2, with "stopped committing".
 

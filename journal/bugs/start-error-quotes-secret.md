@@ -1,6 +1,6 @@
 # The error of a failed start could quote a secret
 
-**Found by** an independent tester of secrets.
+**Found by** an independent test of secrets.
 
 **How it showed.** A failing `pid-command` printed a password from its own text. It reached the agent's log, and on a fleet the run's log and history.
 

@@ -1,6 +1,6 @@
 # `status` said that there was no report after a check had written it
 
-**Found by** an independent tester of recent fixes.
+**Found by** an independent test of recent fixes.
 
 **How it showed.** A run ended with announced proofs only. After `isoproof report`, `status` still printed "No checker finished, so there is no report".
 

@@ -1,6 +1,6 @@
 # A clean stop killed a server that its wrapper had restarted
 
-**Found by** an independent tester of [the stop rule](../stop-rule.md), which caused it.
+**Found by** an independent test of [the stop rule](../stop-rule.md), which caused it.
 
 **How it showed.** Under `trap 'exit 0' TERM; while :; do server; sleep 1; done`, a Redis that starts in 5 s and saves on shutdown lost writes in a `restart`. The run exited with 1, and `node-exits` passed.
 

@@ -1,6 +1,6 @@
 # `stop` in the directory of a standby or a dead root left the workload running
 
-**Found by** reading, and reproduced by tests. An independent tester found that the first fix missed the time before a takeover.
+**Found by** reading, and reproduced by tests. An independent test found that the first fix missed the time before a takeover.
 
 **How it showed.** In a standby's directory, `stop` printed "Stop requested" and ended only the standby. In a dead root's, it printed that the run is not active, while the cells ran on.
 

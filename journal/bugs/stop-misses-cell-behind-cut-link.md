@@ -1,6 +1,6 @@
 # `stop` missed a cell behind a cut link
 
-**Found by** an independent tester of the cells.
+**Found by** an independent test of the cells.
 
 **How it showed.** The root could not reach the coordinator's machine, and that cell's workload and faults went on.
 

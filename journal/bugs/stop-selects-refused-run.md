@@ -1,6 +1,6 @@
 # `stop` selected the refused run that had recommended it
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** The root of a run with cells was killed. The next run was refused with "End that run with 'isoproof stop'". `stop` then said that the refused run was not active, and the workload went on.
 

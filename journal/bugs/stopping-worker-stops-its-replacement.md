@@ -1,6 +1,6 @@
 # The statuses of a stopping worker process stopped its replacement
 
-**Found by** a developer, from a tester's report that a process which moves back to its former agent starts twice.
+**Found from** a test's report that a process which moves back to its former agent starts twice.
 
 **How it showed.** A hung database moved the only worker process, and the new machine was lost. With a transaction timeout of 15 s, the coordinator then assigned the process to the first agent four times in 10 s. `max-outage` does not count the time of a start.
 

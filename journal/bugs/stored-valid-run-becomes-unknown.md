@@ -1,6 +1,6 @@
 # A stored valid run checked as unknown
 
-**Found by** an independent tester of upgrades, in the fix that [keeps skips from emptying a plan](one-effective-fault-passes.md).
+**Found by** an independent test of upgrades, in the fix that [keeps skips from emptying a plan](one-effective-fault-passes.md).
 
 **How it showed.** A valid run of the previous release, whose only partition had been skipped, exited 2 under `check`.
 

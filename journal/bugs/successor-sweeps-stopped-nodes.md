@@ -1,6 +1,6 @@
 # A successor restarted and swept nodes that the final stop had stopped
 
-**Found by** two independent testers, one of the sweep and one who audited the known issues. The simulator's oracle had an excuse for it.
+**Found by** two independent tests, one of the sweep and one who audited the known issues. The simulator's oracle had an excuse for it.
 
 **How it showed.** After a takeover in the final stop, the successor started the nodes again and repeated a failed sweep. A database that keeps its data in memory got `lost-write`. In another run the successor stopped the nodes while they were starting, and their exit codes gave exit code 4.
 

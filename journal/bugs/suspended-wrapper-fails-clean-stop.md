@@ -1,6 +1,6 @@
 # Suspending a wrapper failed the stop of a correct server
 
-**Found by** an independent tester of [the stop rule](../stop-rule.md), which caused it.
+**Found by** an independent test of [the stop rule](../stop-rule.md), which caused it.
 
 **How it showed.** Redis under `strace` was killed after the stop timeout. Under `set -m; sh -c 'server; exit $?'`, the node exited with 147. Both runs exited with 4.
 

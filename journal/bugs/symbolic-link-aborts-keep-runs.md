@@ -1,6 +1,6 @@
 # A symbolic link to an expired run aborted `keep-runs`
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** With a link `runs/latest` to the previous night, the run warned "cannot apply keep-runs", and older runs remained.
 

@@ -1,6 +1,6 @@
 # A temporary server that stopped cleanly failed `node-exits`
 
-**Found by** an independent tester of [the fix for restart loops](exit-before-readiness-has-no-event.md), which caused it.
+**Found by** an independent test of [the fix for restart loops](exit-before-readiness-has-no-event.md), which caused it.
 
 **How it showed.** After a `crash`, a start script ran Redis on the node's port for a migration, shut it down, and started it again. Workers committed on the first server, and the run exited with 4.
 

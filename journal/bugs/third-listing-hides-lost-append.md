@@ -1,6 +1,6 @@
 # A lost append passed if only the third rereads revealed its transaction
 
-**Found by** a developer, from the code, and reproduced in the simulator.
+**Found by** reading the code, and reproduced in the simulator.
 
 **How it showed.** Three indeterminate transactions committed during the sweep, each on a key of the previous one. The last lost one of its two appends. The run exited with 0.
 

@@ -1,6 +1,6 @@
 # The timeline ordered only one side of a partition
 
-**Found by** the developer who fixed [the loss of all order in a partition](returning-recorder-erases-real-time-order.md), in a unit test.
+**Found during** the fix of [the loss of all order in a partition](returning-recorder-erases-real-time-order.md), in a unit test.
 
 **How it showed.** A worker process that reached only a minority of the recorders still ran its lookahead. A stale read among those transactions passed, although recorded messages proved it. The same held whenever no recorder was reachable from all processes. The reported clock-skew bound did not show the missing order.
 

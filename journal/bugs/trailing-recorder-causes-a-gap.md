@@ -1,6 +1,6 @@
 # A trailing recorder that restarted alone gave an intact majority a gap
 
-**Found by** an independent tester of the [detection of old disks](old-disk-is-not-detected.md).
+**Found by** an independent test of the [detection of old disks](old-disk-is-not-detected.md).
 
 **How it showed.** A recorder that trailed restarted while its peers were down, and heard the writers. After a full outage, `check` of its directory and of one with every batch reported a gap, and exited with 2 instead of 1.
 

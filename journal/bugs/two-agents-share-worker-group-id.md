@@ -1,6 +1,6 @@
-# Worker processes of two agents on one host shared a group ID (S7)
+# Worker processes of two agents on one host shared a group ID
 
-**Found by** an independent tester of the faults.
+**Found by** an independent test of the faults.
 
 **How it showed.** A partition of w1 from the recorders also cut w2, which another agent ran on the same host.
 

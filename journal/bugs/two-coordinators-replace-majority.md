@@ -1,6 +1,6 @@
 # A cut-off coordinator enacted its old replacement later
 
-**Found by** reading, and reproduced by an independent tester of the recording.
+**Found by** reading, and reproduced by an independent test of the recording.
 
 **How it showed.** A coordinator moved r1 just after it had been cut off, so nobody heard of it. Its successor kept r1 and replaced r2. The first coordinator returned and announced its move while the new r2 caught up, and the recorders reported `MAJORITY_LOST` with only one disk lost.
 

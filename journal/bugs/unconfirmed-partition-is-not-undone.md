@@ -1,6 +1,6 @@
 # A partition without effect kept its links cut
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** One agent had a full disk. The partition was reported as without effect, but the other agents kept their rules until its planned end.
 

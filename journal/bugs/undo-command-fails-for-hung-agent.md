@@ -1,6 +1,6 @@
 # The printed undo command failed for a hung agent
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** An agent hung during a pause. The run printed `isoproof heal DIRECTORY`, which exited with 254, and the node stayed paused.
 

@@ -1,6 +1,6 @@
 # An unfinished check replaced an invalid run's `junit.xml`
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **How it showed.** `check RUN -d RUN` before `fetch` exited with 254, and replaced the failure that explained the run's anomalies with the error "The check did not finish".
 

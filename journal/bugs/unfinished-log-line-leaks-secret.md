@@ -1,6 +1,6 @@
 # A log line that matched before it was complete was quoted with the start of a secret
 
-**Found by** an independent tester of the security promises.
+**Found by** an independent test of the security promises.
 
 **How it showed.** A line with `PANIC` and a password reached the log in two writes, and the first ended inside the password. The reports had 15 of its 16 characters.
 

@@ -1,6 +1,6 @@
 # A node that never answered passed if the plugin could not pin its reads
 
-**Found by** an independent reviewer, by reading. The simulator then reproduced it.
+**Found by** an independent review, by reading. The simulator then reproduced it.
 
 **How it showed.** A node hung. The driver failed over to the primary without naming the node that answered, which is optional, and `convergence` passed for the hung node.
 

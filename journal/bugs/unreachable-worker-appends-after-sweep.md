@@ -1,6 +1,6 @@
 # A worker process on an unreachable machine could make a correct run unknown
 
-**Found by** the developer who fixed [the same bug for a paused process](paused-worker-appends-after-sweep.md), in the simulator only.
+**Found during** the fix of [the same bug for a paused process](paused-worker-appends-after-sweep.md), in the simulator only.
 
 **How it showed.** A worker's machine hung before the workload ended, and resumed between the sweep's last listing and the seal. A transaction that it had begun then committed an append that no step read. The run of a correct database was `unknown`.
 

@@ -1,6 +1,6 @@
 # Unread blind appends hid a violation of snapshot isolation
 
-**Found by** reading the checker's limits, and reproduced by a developer.
+**Found by** reading the checker's limits, and then reproduced.
 
 **How it showed.** Two transactions form a write skew, and both also append to a key that neither reads and no later read returns. Either order of those appends gives G-single, yet the history was valid under `snapshot-isolation`.
 
@@ -14,7 +14,7 @@ An earlier fix tried only pairs, within 1,024 edges. It missed three appends and
 
 Generated correct histories of snapshot isolation were all valid, with 100,000 transactions, concurrency from 3 to 5,000, late replies and timeouts. Those with long forks are harder under `consistent-view`: with concurrency 100 and two sites, 100,000 transactions took 14 s instead of 4 s, and 50,000 with ten hot keys took 41 s.
 
-**Remaining limit.** Under `consistent-view`, a correct history with long forks and many unread appends can exceed the budget, and is then `unknown`, although it was valid. An independent tester showed that for the concatenated logs of 30 clients, whose ranks say nothing about the commit order (`concatenatedLogsOfADatabaseWithLongForksExceedTheSearchBudget`). Reversing the cycle with the fewest decisions helped. Following rw edges where possible made the search worse, and committing ready readers early did not help.
+**Remaining limit.** Under `consistent-view`, a correct history with long forks and many unread appends can exceed the budget, and is then `unknown`, although it was valid. An independent test showed that for the concatenated logs of 30 clients, whose ranks say nothing about the commit order (`concatenatedLogsOfADatabaseWithLongForksExceedTheSearchBudget`). Reversing the cycle with the fewest decisions helped. Following rw edges where possible made the search worse, and committing ready readers early did not help.
 
 **An exact decision is NP-complete.** Snapshot isolation holds if the start and commit events have an acyclic order. Two transactions that append to one key must not overlap, so such a pair is a choice between two edges, each from one's commit to the other's start. A read that misses an append is an edge from the reader's start to the writer's commit. So one fresh key links any choice to any other, and the history is valid if one choice of each pair can be taken without a cycle of links. That encodes SAT:
 

@@ -1,6 +1,6 @@
 # The plugin's declaration of a node as unreadable cleared its lag
 
-**Found by** an independent tester of clocks.
+**Found by** an independent test of clocks.
 
 **How it showed.** A node of a multi-primary cluster stopped replicating, and the rereads logged its lag. `find-primaries` then omitted it under `unreadable-nodes: non-primaries`, and the run exited with 0.
 

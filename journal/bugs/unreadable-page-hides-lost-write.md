@@ -1,6 +1,6 @@
 # A page of unreadable keys hid the lost writes of later keys
 
-**Found by** an independent reviewer, by reading. The simulator then reproduced it.
+**Found by** an independent review, by reading. The simulator then reproduced it.
 
 **How it showed.** Every node failed each key of the checker's first page, and a later key had lost a write. The run exited with 2 instead of 1. After a first fix, it still did if the unreadable pages took longer than `timeouts.recovery`.
 

@@ -1,6 +1,6 @@
 # A local run that could not be sealed exited with 0
 
-**Found by** an independent tester of the seal's fixes.
+**Found by** an independent test of the seal's fixes.
 
 **How it showed.** A majority of the recorders was paused from the sweep's end for `timeouts.recorder-majority`. The run printed "cannot seal the history", and then `valid`. `check` exited with 2, also after `heal`, which saw nothing to finish.
 

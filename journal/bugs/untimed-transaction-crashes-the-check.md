@@ -1,6 +1,6 @@
 # A cycle through a transaction without times crashed the check
 
-**Found by** a developer, by reading the verifier's rule of minimality, and reproduced in a unit test.
+**Found by** reading the verifier's rule of minimality, and reproduced in a unit test.
 
 **How it showed.** A process appended, and then lacked the timeline's recorder for 150 s. After the partition, another process missed that append. The check threw `UnprovableClaimException` ("not minimal") instead of reporting the anomaly.
 

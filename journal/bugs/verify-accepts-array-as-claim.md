@@ -1,6 +1,6 @@
 # The verifiers disagreed on an array as a claim
 
-**Found by** an independent tester of the checker.
+**Found by** an independent test of the checker.
 
 **How it showed.** `verify` accepted a proof whose claim was `[kind, fields]`, and `tools/verify_proof.py` rejected it.
 

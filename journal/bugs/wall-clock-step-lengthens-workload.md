@@ -1,6 +1,6 @@
 # A wall-clock step lengthened the workload
 
-**Found by** reading (S30), and reproduced by an independent tester of the faults.
+**Found by** reading, and reproduced by an independent test of the faults.
 
 **How it showed.** The coordinator's clock stepped just before SIGHUP ended a run after 9.3 of 20 s. The run counted 11.1 s, and passed once in three.
 

@@ -1,6 +1,6 @@
 # The move of a stalled worker process shortened the measured outage
 
-**Found by** an independent tester of the harness's failures, in one run, and reproduced in the simulator.
+**Found by** an independent test of the harness's failures, in one run, and reproduced in the simulator.
 
 **How it showed.** A database committed nothing for 40 s, and passed `max-outage: 35s` without any failure of the harness.
 

@@ -1,6 +1,6 @@
 # A wrapper hid the exit code of a failed stop
 
-**Found by** an independent tester of faults.
+**Found by** an independent test of faults.
 
 **How it showed.** A server exited with 101 in its shutdown, its wrapper needed 0.1 s to pass that on, and the run exited with 0. A wrapper that outlived its server, or exited with 0, hid the code too.
 

@@ -1,6 +1,6 @@
 # A wrapper's error code passed if its server had exited cleanly
 
-**Found by** an independent tester of the fix for [wrappers' traps](clean-stop-signals-wrapper-after-server-exit.md), which caused it.
+**Found by** an independent test of the fix for [wrappers' traps](clean-stop-signals-wrapper-after-server-exit.md), which caused it.
 
 **How it showed.** A wrapper's trap stopped a server and a storage engine, and passed on the engine's code 101. The run exited with 0.
 

@@ -1,6 +1,6 @@
 # A slow shutdown got a second SIGTERM through its wrapper
 
-**Found by** an independent tester of the fixes for stops under wrappers, which caused it.
+**Found by** an independent test of the fixes for stops under wrappers, which caused it.
 
 **How it showed.** The shutdown took 65% of the stop timeout. A server that had reset its handler died of the second signal instead of exiting with 101, and the run passed. A correct server that aborts on a second signal gave 4.
 

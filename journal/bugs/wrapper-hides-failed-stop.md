@@ -1,6 +1,6 @@
 # Two failed stops under a wrapper pass
 
-**Found by** an independent tester of the fixes for stops under wrappers.
+**Found by** an independent test of the fixes for stops under wrappers.
 
 **How it shows.** A trap kills its hung server with SIGKILL and exits with 0. Or a polling wrapper's trap exits with 1 after a failed step. Both runs exit with 0.
 

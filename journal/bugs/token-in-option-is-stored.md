@@ -1,6 +1,6 @@
 # `token=VALUE` in an option was stored
 
-**Found by** an independent tester of the security promises.
+**Found by** an independent test of the security promises.
 
 **How it showed.** A test-scope option with `token=VALUE` was accepted and written to `run.json`.
 

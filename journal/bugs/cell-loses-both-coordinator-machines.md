@@ -1,6 +1,6 @@
 # A cell lost its verdict with its two coordinator machines
 
-**Found by** an independent tester of the cells.
+**Found by** an independent test of the cells.
 
 **How it showed.** Both machines lost power after "anomaly proven". All recorders were intact, and the run exited with 2.
 
