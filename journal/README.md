@@ -59,6 +59,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 
 ## Processes and faults
 
+- [A module for what the agent and the run model share](core-module.md)
 - [A node's processes: declared, and under a subreaper](process-supervision.md)
 - [Stopping a server under a wrapper (replaced)](stop-rule.md)
 - [Following logs](log-following.md)
