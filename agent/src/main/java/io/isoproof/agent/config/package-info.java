@@ -6,7 +6,7 @@
  * <table>
  *   <tr><th>Option<th>The agents need
  *   <tr><td>{@code connection-parameters}
- *       <td>With the role {@code worker} or {@code node}: the test file's value, or like it none.
+ *       <td>With the role {@code worker} or {@code node}: the test file's value, or no value if the test file sets none.
  *           Keep certificates at the same path on each machine
  *   <tr><td>Another that clients use, such as {@code client-command}, if the test file sets it
  *       <td>With the role {@code worker}: any value. An agent with only the role {@code node}

@@ -11,8 +11,9 @@
  *       pid-command} prints. It is never inferred. A server that the start command replaces before
  *       it returns is not judged.
  *   <li>If the main process does not own the node's port at first readiness, the run exits with
- *       254, and the message names the fix. So it does if another node's start command launched
- *       that process. If this first happens after a restart, {@code node-exits} is not checked.
+ *       254, and the message names the fix. The same applies if another node's start command
+ *       launched that process. If this first happens after a restart, {@code node-exits} is not
+ *       checked.
  *   <li>{@code supervisor: true} declares that the main process manages the server. Only its own
  *       exits are then judged, and the results say so.
  *   <li>{@code crash} kills all of the node's processes, and {@code pause} suspends them all.
@@ -31,9 +32,9 @@
  * </ol>
  *
  * <p>The end of a run stops every node, and kills what its initialization left running. It waits 5
- * s for an initialization or start command. It runs {@code stop-command} even if an outside
- * manager's service is down, as does a failed start of that service or a failed first start of any,
- * so that command must be harmless then.
+ * s for an initialization or start command. {@code stop-command} must be harmless for a stopped
+ * service, because it also runs at the end of a run while a service manager's service is down,
+ * after a failed start of such a service, and after a failed first start of any service.
  */
 @NullMarked
 package io.isoproof.agent.process;

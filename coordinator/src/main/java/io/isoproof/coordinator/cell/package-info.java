@@ -17,10 +17,10 @@
  *       <td>Keys, fault IDs, {@code r1}, {@code w1} and the cluster number in a plugin's run ID
  *           count within the cell
  *   <tr><td>Agents
- *       <td>Those with the same roles are dealt out in name order, so that neighbours are in
+ *       <td>Those with the same roles are assigned round-robin in name order, so that neighbours are in
  *           different cells
  *   <tr><td>Roles
- *       <td>If all agents of a cell have the default roles and it has that size, its 2
+ *       <td>If all agents of a cell have the default roles and the cell has that minimum size, its 2
  *           coordinators, its recorders, 2 checkers and 2 spares get machines of their own. Nodes
  *           and workers share the rest. Otherwise each agent keeps its roles
  *   <tr><td>Faults of the harness
@@ -53,7 +53,7 @@
  *       <td>The cell is {@code invalid}, and its announced proofs are collected. {@code isoproof
  *           heal} repeats the check, and keeps them unless that check is {@code invalid} too
  *   <tr><td>A standby or a replacement cannot run, for example without the plugin
- *       <td>The root prints the reason, and passes over that machine. If the first coordinator
+ *       <td>The root prints the reason, and skips that machine. If the first coordinator
  *           refuses the test, the cell does not start
  *   <tr><td>The link between the root and a cell's coordinator
  *       <td>The cell's agents pass on a stop, and another machine delivers the result

@@ -35,9 +35,9 @@
  *
  * <p><b>Stuck.</b> A fault is stuck on each machine that misses a deadline, or is lost before step
  * 5 ends there. Everywhere else it heals as usual, and both steps are retried until the run ends.
- * The results give the reason and, if step 5 failed, the command that undoes the fault. A loss
- * after a failed heal or a missed readiness deadline excuses nothing. For a lost machine that
- * answers again, {@code timeouts.heal} starts again.
+ * The results give the reason and, if step 5 failed, the command that undoes the fault. A fault
+ * stays stuck, with exit code 3, if its machine is lost only after a failed heal or a missed
+ * readiness deadline. For a lost machine that answers again, {@code timeouts.heal} starts again.
  *
  * <p>{@code isoproof heal} on a fleet agent's directory kills that agent if it has shown no
  * heartbeat for 12 s, and refuses while the agent runs normally.

@@ -4,8 +4,9 @@
  * <h2>Lost machines</h2>
  *
  * <p>A machine is <b>lost</b> while its agent has not reported for {@code timeouts.agent}, and two
- * other machines get no answer from it, not even a TCP reset. If only one other machine answers, it
- * decides while the coordinator reaches a recorder majority. A local run loses none.
+ * other machines get no answer from it, not even a TCP reset. If only one other machine is
+ * reachable, its probe alone decides, provided that the coordinator reaches a majority of the
+ * recorders. A local run loses none.
  *
  * <ul>
  *   <li>No phase waits for a lost machine, or for a cluster that has lost most of its nodes. A
@@ -23,7 +24,7 @@
  * <h2>Load with many worker processes</h2>
  *
  * <table>
- *   <tr><th>Role<th>Load with many worker processes
+ *   <tr><th>Role<th>Load
  *   <tr><td>Database
  *       <td>A request for each transaction, because a process with few workers has nothing to
  *           batch. Prefer fewer processes, or set a {@code rate}

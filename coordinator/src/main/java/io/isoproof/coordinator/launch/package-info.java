@@ -11,7 +11,7 @@
  * fault needs load in its own pass, and {@code max-outage} applies to each.
  *
  * <table>
- *   <tr><th>Failure<th>Successor
+ *   <tr><th>Failure of the coordinator<th>Successor
  *   <tr><td>It dies or has no output for 45 s, or a local run's supervisor dies or hangs for 12 s
  *       <td>{@code isoproof run} restarts it
  *   <tr><td>Its machine is lost

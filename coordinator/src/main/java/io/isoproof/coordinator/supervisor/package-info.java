@@ -18,8 +18,8 @@
  *           outside a fault or under a stuck one, commits nothing for {@code timeouts.agent}
  *           outside faults, or has a stuck {@code pause} while the final sweep lacks a process
  *   <tr><td>Recorder
- *       <td>Its disk, and then catches up
- *       <td>Only its disk is full, or it does not serve. It needs a spare
+ *       <td>The data on its disk. It then catches up
+ *       <td>Its disk is the only full one, or it does not serve. It needs a spare
  *   <tr><td>Checker
  *       <td>Nothing. A second one runs meanwhile, and any agent takes over if none is left
  *       <td>It cannot read the whole history or deliver its files to the run directory, or a

@@ -56,7 +56,7 @@
  *       <td>{@code :isoproof :pinned}
  *       <td>Reads of one node's own copy, if the plugin offers them, and all reads of older keys,
  *           rereads and reads of the marker. They may be stale under any model
- *       <td>No. The version orders that it reveals are
+ *       <td>No, but the version orders that it reveals give edges
  *   <tr><td>Routed
  *       <td>{@code :isoproof :routed}
  *       <td>Reads of recent keys through an ordinary client of that node, if the plugin cannot

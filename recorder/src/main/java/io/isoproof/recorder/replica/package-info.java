@@ -6,12 +6,12 @@
  * long as recent replies took, up to 60 s. Once an active majority has reported its lengths, they
  * remain the target, even if one of those peers restarts or loses its disk.
  *
- * <p>Invocation counts: Each batch reports its stream's recorded invocations for each key space,
- * and each acknowledgement returns the sums over all streams, from which workers derive their keys.
- * For the final sweep, a recorder adds its other stored invocations to every key space, so the
- * sweep covers every key even after all recorders have restarted.
+ * <p>Each batch reports its stream's recorded invocations for each key space, and each
+ * acknowledgement returns the sums over all streams, from which workers derive their keys. For the
+ * final sweep, a recorder adds its other stored invocations to every key space, so the sweep covers
+ * every key even after all recorders have restarted.
  *
- * <p>End of the workload: The coordinator announces it to the recorders, and their acknowledgements
+ * <p>The coordinator announces the end of the workload to the recorders, and their acknowledgements
  * repeat it. So a worker process that can still record stops, even if its agent is unreachable. The
  * announcement waits until a majority has the record of that end. It is not stored, but each status
  * request repeats it. A recorder ignores it from a fenced coordinator.

@@ -7,8 +7,7 @@
  *   <tr><th>{@code kind}<th>The writes
  *   <tr><td>{@code fault}
  *       <td>Are within 2 s of a fault of the cluster's nodes or workers, or of an unplanned stop,
- *           whose {@code id} is null. A fault of the write's own node wins. Lost writes without a
- *           pause before a fault belong to it, however long they last
+ *           whose {@code id} is null. A fault of the write's own node wins. An uninterrupted series of lost writes that precedes a fault belongs to that fault, whatever its length
  *   <tr><td>{@code continuous}
  *       <td>Occur in most of the run, or between dense faults at a quarter or more of the rate
  *           during them. A fault gets its own incident only with over four times their rate
@@ -19,11 +18,11 @@
  * </table>
  *
  * <p><b>The fault is a correlation.</b> It comes from comparing the workers' wall clocks with the
- * coordinator's, and affects the outcome only through a known anomaly's {@code fault}. Its period
- * is that of its first type. Times count from {@code run.workload-start-time-millis}, as in the
- * schedule, the plots and an export. With cells, that is the field in the results of the incident's
- * {@code cell}. Writes are grouped by the second, or by up to 8 s if a type occurs throughout two
- * hours.
+ * coordinator's, and affects the outcome only through a known anomaly's {@code fault}. An
+ * incident's period is that of its first anomaly type. Times count from {@code
+ * run.workload-start-time-millis}, as in the schedule, the plots and an export. With cells, that is
+ * the field in the results of the incident's {@code cell}. Writes are grouped by the second, or by
+ * up to 8 s if a type occurs throughout two hours.
  *
  * <p>The checker looks for a proof in each of the first 16 incidents. A lost write is provable only
  * on the 32 keys that the sweep confirms, so a small loss may have none.
@@ -46,9 +45,9 @@
  * </ul>
  *
  * <p>The search has a budget of 34 million steps plus 128 for each transaction. Searches that do
- * not finish within their part of the history may use only 34 million plus 16, which ends it sooner
- * if long cycles join most transactions: after 4 CPU minutes for 2 million on a busy machine. The
- * run then keeps its proofs and counts, and is {@code unknown} unless they make it {@code invalid}.
+ * not finish within their part of the history may use only 34 million steps plus 16 for each
+ * transaction, which ends the search sooner if long cycles join most transactions. The run then
+ * keeps its proofs and counts, and is {@code unknown} unless they make it {@code invalid}.
  *
  * <p>Under the snapshot isolation models, a run with known cycles and {@code durability: false} is
  * usually {@code unknown}, because no read orders its last appends.

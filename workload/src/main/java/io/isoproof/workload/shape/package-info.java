@@ -44,11 +44,11 @@
  *
  * <p>A <em>query</em> reads one bucket with one statement, by key range or through a secondary
  * index. A key without a row is a <em>missing row</em>, whose cycles are phantoms. A second row for
- * a key is a {@code garbage-read}. A proof says how each key was read:
+ * a key is a {@code garbage-read}. A proof says how each key was read.
  *
- * <p>If the plugin does not declare a kind of query, the bucket's keys are read one at a time. So
- * they are instead of an index query if no checked model implies snapshot isolation, because a
- * correct weaker scan can miss or repeat a row that moves.
+ * <p>If the plugin does not declare a kind of query, the bucket's keys are read one at a time. The
+ * same applies to an index query if no checked model implies snapshot isolation, because a correct
+ * weaker scan can miss or repeat a row that moves.
  */
 @NullMarked
 package io.isoproof.workload.shape;

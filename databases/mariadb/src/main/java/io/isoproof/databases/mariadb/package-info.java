@@ -1,5 +1,5 @@
 /**
- * The plugin for a MariaDB server or a Galera cluster.
+ * The plugin for a MariaDB or MySQL server, or a Galera cluster.
  *
  * <p>{@code user} has all privileges on {@code database}. Galera's replication admits the members'
  * addresses through {@code wsrep_allowlist}, and its state transfer has the run's secret as rsync's
