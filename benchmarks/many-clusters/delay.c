@@ -8,6 +8,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <pthread.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/syscall.h>
@@ -71,7 +72,8 @@ static void start_relay(int source, int destination) {
   pthread_attr_init(&attributes);
   pthread_attr_setstacksize(&attributes, STACK_BYTES);
   pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
-  if (pthread_create(&(pthread_t){0}, &attributes, relay_bytes, sockets) != 0) {
+  if ((errno = pthread_create(&(pthread_t){0}, &attributes, relay_bytes, sockets)) != 0) {
+    perror("delay.c: cannot start a relay");
     abort();
   }
 }
@@ -99,6 +101,7 @@ int connect(int client, const struct sockaddr *address, socklen_t length) {
       listen(listener, 1) != 0 ||
       getsockname(listener, (struct sockaddr *)&relay_address, &length) != 0 ||
       (syscall(SYS_connect, client, &relay_address, length) != 0 && errno != EINPROGRESS)) {
+    perror("delay.c: cannot connect to a relay");
     abort();
   }
   int accepted = accept4(listener, NULL, NULL, SOCK_CLOEXEC);

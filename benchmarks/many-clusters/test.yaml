@@ -1,5 +1,5 @@
 # About 700,000 keys in ten clusters of nine nodes, with one worker process each.
-duration: 60s
+duration: 68s
 seed: 1
 faults: none
 database: {nodes: 9, clusters: 10}
