@@ -67,7 +67,7 @@ public final class NodeReaders {
     }
   }
 
-  /** Returns whether the reader of {@code nodeName} is worth waiting for. */
+  /** Returns whether reads are worth reserving for the reader of {@code nodeName}. */
   public boolean isStarting(String nodeName) {
     Long startMillis = startMillisByNode.get(nodeName);
     WorkerSlot reader = getReader(nodeName);

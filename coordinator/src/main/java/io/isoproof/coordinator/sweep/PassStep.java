@@ -64,6 +64,7 @@ abstract sealed class PassStep extends SweepStep permits MarkerStep, ReadStep, C
         .filter(node -> node.hasUnansweredRead() || node.canCatchUp())
         .forEach(node -> node.sampleSilence(cluster.mayLackQuorum(node)));
     cluster.reads.cancelReadsOfLostNodes();
+    cluster.reads.dispatchReservedRanges();
     if (cluster.tasks.hasTasks() || nowMillis < nextPassMillis) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.isoproof.coordinator.sweep;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -28,6 +29,9 @@ final class PendingReads {
   /** Bounds the database's load in a run with many worker processes. */
   private static final int MAX_PARALLELISM = 64;
 
+  /** A process reads this fraction of its share at a time while the node's reader is starting. */
+  private static final int SLICE_COUNT = 8;
+
   private final List<SweptNode> nodes;
   private final WorkerTasks tasks;
   private final SweepPlan plan;
@@ -43,6 +47,9 @@ final class PendingReads {
 
   /** The reads of each task of the last pass. */
   private final Map<Long, List<NodeRead>> readsByTaskId = new LinkedHashMap<>();
+
+  /** The older ranges that this pass has yet to send, by the node whose reader was starting. */
+  private final Map<SweptNode, List<Integer>> reservedRanges = new LinkedHashMap<>();
 
   /** Whatever a reader leaves unread goes to the cluster's processes. */
   private boolean isFirstPass;
@@ -91,6 +98,7 @@ final class PendingReads {
     } else {
       sharedRanges.addAll(olderRanges);
     }
+    reservedRanges.clear();
     recentKeyCounts.clear();
     validator = newValidator;
     isFirstPass = true;
@@ -133,20 +141,75 @@ final class PendingReads {
     readsByTaskId.clear();
     indexDifferences.startPass();
     assignSharedRanges();
-    List<List<NodeRead>> readsByTask =
-        Stream.<List<NodeRead>>generate(ArrayList::new).limit(getParallelism()).toList();
-    int otherReadCount = 0;
     reads.removeIf(read -> !nodes.get(read.nodeIndex()).isActive());
     reads.replaceAll(
         read ->
             read.keys() instanceof KeySelection.Listed(var keys, _)
                 ? new NodeRead(read.nodeIndex(), new KeySelection.Listed(keys, ignoredValues))
                 : read);
+    List<NodeRead> processReads = new ArrayList<>();
     for (NodeRead read : reads) {
-      Optional<WorkerSlot> reader = findReader(read);
-      if (reader.isPresent()) {
-        addTask(List.of(read), reader.get());
-      } else if (read.keys() instanceof KeySelection.Older older) {
+      SweptNode node = nodes.get(read.nodeIndex());
+      if (isFirstPass
+          && read.keys() instanceof KeySelection.Older older
+          && (tasks.findAvailableReader(node).isPresent() || tasks.isReaderStarting(node))) {
+        reservedRanges.computeIfAbsent(node, _ -> new ArrayList<>()).addAll(older.ranges());
+      } else {
+        processReads.add(read);
+      }
+    }
+    reads.clear();
+    isFirstPass = false;
+    divideReads(processReads);
+    dispatchReservedRanges();
+  }
+
+  /**
+   * Gives a node's reserved ranges to its reader once that is available. Until then, each idle
+   * process takes a slice of them, so no read waits for a reader. Some task runs while any remain.
+   */
+  void dispatchReservedRanges() {
+    List<NodeRead> processReads = new ArrayList<>();
+    for (SweptNode node : List.copyOf(reservedRanges.keySet())) {
+      Optional<WorkerSlot> reader = tasks.findAvailableReader(node);
+      if (!node.isActive() || node.isLost()) {
+        restoreRead(takeReservedRanges(node, Integer.MAX_VALUE));
+      } else if (reader.isPresent()) {
+        addTask(List.of(takeReservedRanges(node, Integer.MAX_VALUE)), reader.get());
+      } else if (!tasks.isReaderStarting(node)) {
+        processReads.add(takeReservedRanges(node, Integer.MAX_VALUE));
+      }
+    }
+    if (!processReads.isEmpty()) {
+      divideReads(processReads);
+    }
+    while (!reservedRanges.isEmpty() && tasks.countTasksWithoutReader() < getParallelism()) {
+      int rangeCount = Math.ceilDiv(plan.listOlderRanges().size(), SLICE_COUNT * getParallelism());
+      addTask(
+          List.copyOf(reservedRanges.keySet()).stream()
+              .map(node -> takeReservedRanges(node, rangeCount))
+              .toList(),
+          null);
+    }
+  }
+
+  private NodeRead takeReservedRanges(SweptNode node, int maxRangeCount) {
+    List<Integer> ranges = requireNonNull(reservedRanges.remove(node));
+    int rangeCount = Math.min(maxRangeCount, ranges.size());
+    if (rangeCount < ranges.size()) {
+      reservedRanges.put(node, ranges.subList(rangeCount, ranges.size()));
+    }
+    return new NodeRead(
+        node.index, plan.selectOlderKeys(List.copyOf(ranges.subList(0, rangeCount))));
+  }
+
+  /** Adds at most one task for each worker process. */
+  private void divideReads(List<NodeRead> processReads) {
+    List<List<NodeRead>> readsByTask =
+        Stream.<List<NodeRead>>generate(ArrayList::new).limit(getParallelism()).toList();
+    int otherReadCount = 0;
+    for (NodeRead read : processReads) {
+      if (read.keys() instanceof KeySelection.Older older) {
         // One task reads a range on all nodes, so its digest is sent only once.
         older.ranges().stream()
             .collect(groupingBy(range -> plan.getRangeIndex(range) % readsByTask.size()))
@@ -165,14 +228,6 @@ final class PendingReads {
     readsByTask.stream()
         .filter(taskReads -> !taskReads.isEmpty())
         .forEach(taskReads -> addTask(taskReads, null));
-    reads.clear();
-    isFirstPass = false;
-  }
-
-  private Optional<WorkerSlot> findReader(NodeRead read) {
-    return isFirstPass && read.keys() instanceof KeySelection.Older
-        ? tasks.findAvailableReader(nodes.get(read.nodeIndex()))
-        : Optional.empty();
   }
 
   private void assignSharedRanges() {

@@ -41,9 +41,7 @@ final class SettleStep extends SweepStep {
     Duration delay =
         cluster.settleTime.plus(
             cluster.plan.hasDigests() ? Duration.ZERO : cluster.timeouts.check());
-    if (haveRecordersAnswered()
-        && getElapsedMillis() >= delay.toMillis()
-        && cluster.listActiveNodes().stream().noneMatch(cluster.plan::isReaderStarting)) {
+    if (haveRecordersAnswered() && getElapsedMillis() >= delay.toMillis()) {
       startReads(recordedCounts.get().orElseThrow());
     }
   }

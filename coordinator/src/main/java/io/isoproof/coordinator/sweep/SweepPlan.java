@@ -82,10 +82,6 @@ public final class SweepPlan {
     return digests != null && digests.isDone();
   }
 
-  boolean isReaderStarting(SweptNode node) {
-    return workers.getReaders().isStarting(node.name);
-  }
-
   /** Readers start while the database settles. On one machine, no list crosses a network. */
   private void startReadersIfLarge(InvocationCounts counts) {
     long readCount = keyLayout.countKeys(counts) * context.getPlacement().nodes().size();

@@ -95,6 +95,10 @@ final class WorkerTasks {
     return readers.findAvailableReader(node.name);
   }
 
+  boolean isReaderStarting(SweptNode node) {
+    return readers.isStarting(node.name);
+  }
+
   /** Returns how many keys the cluster's processes and the readers of {@code nodes} have read. */
   long countSweptKeys(List<SweptNode> nodes) {
     return Stream.concat(
@@ -105,6 +109,10 @@ final class WorkerTasks {
 
   boolean hasTasks() {
     return !tasks.isEmpty();
+  }
+
+  long countTasksWithoutReader() {
+    return tasks.stream().filter(task -> task.reader() == null).count();
   }
 
   /**

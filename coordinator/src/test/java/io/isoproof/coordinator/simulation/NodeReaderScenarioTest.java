@@ -35,6 +35,11 @@ class NodeReaderScenarioTest extends SweepScenario {
         .toList();
   }
 
+  /** Returns the time from the workload's end to the first read, of which 2 s are configured. */
+  private long measureSettleMillis() {
+    return getPhaseStartMillis(RunPhase.SWEEPING) - getPhaseStartMillis(RunPhase.HEALING);
+  }
+
   private void assertEveryKeyIsRead(ClusterSwept result) {
     assertStatuses(result, Status.PASSED, Status.PASSED, Status.PASSED);
     assertThat(result.nodes()).extracting(NodeResult::readKeyCount).containsOnly(result.keyCount());
@@ -82,6 +87,44 @@ class NodeReaderScenarioTest extends SweepScenario {
     fleet.getMachine("node-1").refusesWork = true;
 
     assertThat(measureMillisToEnd(awaitOutcome(Kind.VALID))).isLessThan(6_000);
+  }
+
+  @Test
+  void sweepDoesNotWaitForASlowReader() {
+    startLargeRun(DatabaseDefect.NONE);
+    fleet.getMachine("node-1").workerStartupMillis = 60_000;
+
+    ClusterSwept result = awaitOutcome(Kind.VALID);
+
+    assertEveryKeyIsRead(result);
+    assertThat(measureSettleMillis()).isLessThan(3_500);
+    assertThat(measureMillisToEnd(result)).isLessThan(6_000);
+  }
+
+  @Test
+  void lateReaderGetsTheRangesThatTheWorkerProcessHasNotRead() {
+    startLargeRun(DatabaseDefect.NONE);
+    run.olderReadMillis = 2_000;
+    fleet.getMachine("node-1").workerStartupMillis = 4_000;
+
+    assertEveryKeyIsRead(awaitOutcome(Kind.VALID));
+
+    assertThat(measureSettleMillis()).isLessThan(3_500);
+    assertThat(listReaders()).allSatisfy(reader -> assertThat(listReadNodes(reader)).hasSize(1));
+  }
+
+  @Test
+  void sweepDoesNotWaitForAReaderThatIsLostInItsStart() {
+    startLargeRun(DatabaseDefect.NONE);
+    List.of("node-1", "node-2", "node-3")
+        .forEach(name -> fleet.getMachine(name).workerStartupMillis = 1_500);
+    run.scheduleInPhase(
+        RunPhase.HEALING, 1_200, () -> failNodeMachine("n3", FailureKind.CRASH, PERMANENT));
+
+    assertStatuses(awaitOutcome(Kind.VALID), Status.PASSED, Status.PASSED, Status.EXEMPT);
+
+    assertThat(listReaders()).hasSize(3);
+    assertThat(measureSettleMillis()).isLessThan(3_500);
   }
 
   @Test

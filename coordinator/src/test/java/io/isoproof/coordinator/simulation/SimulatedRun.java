@@ -142,6 +142,9 @@ final class SimulatedRun {
   /** How long one worker process takes to read all keys of a cluster. */
   int sweepReadMillis;
 
+  /** How long a task with older keys takes at least. */
+  int olderReadMillis;
+
   /** How long the next probe's transaction takes. Neither a stop nor another task ends it. */
   int nextProbeMillis;
 

@@ -163,9 +163,11 @@ final class SimulatedWorker extends SimulatedProcess {
         ? read.reads().stream()
             .mapToInt(
                 part ->
-                    part.keys() instanceof KeySelection.Recent recent
-                        ? run.sweepReadMillis / recent.shareCount()
-                        : 0)
+                    switch (part.keys()) {
+                      case KeySelection.Recent recent -> run.sweepReadMillis / recent.shareCount();
+                      case KeySelection.Older _ -> run.olderReadMillis;
+                      default -> 0;
+                    })
             .reduce(0, Math::max)
         : 0;
   }

@@ -113,11 +113,14 @@ abstract class SweepScenario {
   }
 
   long measureMillisToEnd(ClusterSwept result) {
-    return result.timeMillis()
-        - run.readLog().getPhases().stream()
-            .filter(start -> start.phase() == RunPhase.HEALING)
-            .findFirst()
-            .orElseThrow()
-            .timeMillis();
+    return result.timeMillis() - getPhaseStartMillis(RunPhase.HEALING);
+  }
+
+  long getPhaseStartMillis(RunPhase phase) {
+    return run.readLog().getPhases().stream()
+        .filter(start -> start.phase() == phase)
+        .findFirst()
+        .orElseThrow()
+        .timeMillis();
   }
 }
