@@ -1,6 +1,7 @@
 package io.isoproof.history.codec;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.isoproof.history.HistoryFormatException;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -15,6 +16,9 @@ import java.util.Arrays;
 public final class ColumnReader {
   /** Planes are merged in tiles that fit the first-level cache. */
   private static final int TILE_SIZE = 1024;
+
+  private static final ContextPool<ZstdDecompressCtx> CONTEXTS =
+      new ContextPool<>(ZstdDecompressCtx::new);
 
   private final ByteReader input;
   private final int maxCount;
@@ -151,7 +155,10 @@ public final class ColumnReader {
     }
     try {
       long actualLength =
-          Zstd.decompressByteArray(plane, 0, length, input.getBytes(), offset, storedLength);
+          CONTEXTS.applyToContext(
+              context ->
+                  context.decompressByteArray(
+                      plane, 0, length, input.getBytes(), offset, storedLength));
       if (actualLength != length) {
         throw new HistoryFormatException(
             "plane has " + actualLength + " bytes, expected " + length);

@@ -1,6 +1,7 @@
 package io.isoproof.history.codec;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -10,6 +11,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * thread owns an instance.
  */
 public final class ColumnWriter {
+  private static final ContextPool<ZstdCompressCtx> CONTEXTS =
+      new ContextPool<>(ZstdCompressCtx::new);
+
   /** The compression level that stores planes uncompressed. */
   public static final int NO_COMPRESSION = 0;
 
@@ -103,9 +107,11 @@ public final class ColumnWriter {
   /** Fills {@link #compressed}, and returns the number of bytes in it. */
   private int compress(byte[] bytes, int length) {
     compressed = ByteArrays.grow(compressed, Math.toIntExact(Zstd.compressBound(length)), 0);
-    return (int)
-        Zstd.compressByteArray(
-            compressed, 0, compressed.length, bytes, 0, length, compressionLevel);
+    return CONTEXTS.applyToContext(
+        context ->
+            context
+                .setLevel(compressionLevel)
+                .compressByteArray(compressed, 0, compressed.length, bytes, 0, length));
   }
 
   private static long combineBits(long[] values, int count) {
