@@ -15,27 +15,41 @@ import java.util.List;
 record ClockWindows(BitSet blockIndexes, List<Range> readings) {
   /** Removes the times outside the windows, where the main timeline orders the rows. */
   void clipTimes(TransactionBlock block) {
-    long[] starts = block.getEarliestStarts();
-    long[] ends = block.getLatestEnds();
-    for (int row = 0; row < block.getRowCount(); row++) {
-      starts[row] = containsReading(starts[row]) ? starts[row] : Timing.NO_START;
-      ends[row] = containsReading(ends[row]) ? ends[row] : Timing.NO_END;
+    clipColumn(block.getEarliestStarts(), block.getRowCount(), Timing.NO_START);
+    clipColumn(block.getLatestEnds(), block.getRowCount(), Timing.NO_END);
+  }
+
+  /** Most rows are in the same window, or between the same two, as the row before them. */
+  private void clipColumn(long[] times, int rowCount, long unknownTime) {
+    double previousMax = Double.POSITIVE_INFINITY;
+    double min = 0;
+    double max = 0;
+    for (int row = 0; row < rowCount; row++) {
+      double reading = (double) times[row];
+      if (reading <= previousMax || reading > max) {
+        int index = findFirstWindowFrom(reading);
+        previousMax = index == 0 ? Double.NEGATIVE_INFINITY : readings.get(index - 1).max();
+        min = index == readings.size() ? Double.POSITIVE_INFINITY : readings.get(index).min();
+        max = index == readings.size() ? Double.POSITIVE_INFINITY : readings.get(index).max();
+      }
+      times[row] = reading >= min ? times[row] : unknownTime;
     }
   }
 
-  private boolean containsReading(long reading) {
+  /**
+   * Returns the index of the first window that ends at or after {@code reading}, or their count.
+   */
+  private int findFirstWindowFrom(double reading) {
     int low = 0;
-    int high = readings.size() - 1;
-    while (low <= high) {
+    int high = readings.size();
+    while (low < high) {
       int middle = (low + high) >>> 1;
-      if ((double) reading < readings.get(middle).min()) {
-        high = middle - 1;
-      } else if ((double) reading > readings.get(middle).max()) {
+      if (readings.get(middle).max() < reading) {
         low = middle + 1;
       } else {
-        return true;
+        high = middle;
       }
     }
-    return false;
+    return low;
   }
 }

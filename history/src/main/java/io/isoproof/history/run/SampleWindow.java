@@ -69,11 +69,16 @@ final class SampleWindow {
       return mappers[streamIndex];
     }
 
+    /** Returns an upper bound of the uncertainties of one stream's rows. */
+    double measureMaxUncertainty(int streamIndex) {
+      return getMapper(streamIndex)
+          .measureMaxUncertainty(minStarts[streamIndex], maxEnds[streamIndex]);
+    }
+
     private double measureMaxUncertainty() {
       return IntStream.range(0, mappers.length)
           .filter(index -> mappers[index] != null)
-          .mapToDouble(
-              index -> mappers[index].measureMaxUncertainty(minStarts[index], maxEnds[index]))
+          .mapToDouble(this::measureMaxUncertainty)
           .max()
           .orElse(0);
     }

@@ -61,7 +61,14 @@ final class TimelineCoverage {
   /** Examines a block. {@code stamps} has its rows, and {@code rowStreams} their stream indexes. */
   void addBlock(int blockIndex, TransactionBlock stamps, int[] rowStreams) {
     BlockScan scan = new BlockScan(blockIndex, stamps, rowStreams);
+    boolean isUncertain = false;
     for (int row = 0; row < stamps.getRowCount(); row++) {
+      if (row == 0 || rowStreams[row] != rowStreams[row - 1]) {
+        isUncertain = scan.hasUncertainRows(rowStreams[row]);
+      }
+      if (!isUncertain) {
+        continue;
+      }
       byte outcome = stamps.getOutcomes()[row];
       if (outcome != TransactionBlock.FAIL) {
         scan.addStamp(rowStreams[row], stamps.getEarliestStarts()[row], /* isEnd= */ false);
@@ -112,6 +119,7 @@ final class TimelineCoverage {
     private final SampleWindow.StreamMappers timelineMappers;
     private final List<ClockId> clocks;
     private final Map<ClockId, SampleWindow.StreamMappers> mappersByClock = new HashMap<>();
+    private final Map<Integer, Double> uncertaintiesByStream = new HashMap<>();
 
     BlockScan(int blockIndex, TransactionBlock stamps, int[] rowStreams) {
       this.blockIndex = blockIndex;
@@ -121,6 +129,12 @@ final class TimelineCoverage {
                   .createMappers(stamps, rowStreams);
       timelineMappers = mapperFactory.apply(timeline);
       clocks = extents.listClocks(blockIndex);
+    }
+
+    boolean hasUncertainRows(int streamIndex) {
+      return uncertaintiesByStream.computeIfAbsent(
+              streamIndex, timelineMappers::measureMaxUncertainty)
+          > MIN_UNCERTAINTY_MICROS;
     }
 
     void addStamp(int streamIndex, long stamp, boolean isEnd) {
