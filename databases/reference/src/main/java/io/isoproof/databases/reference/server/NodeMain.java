@@ -14,7 +14,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Objects;
 import org.slf4j.Logger;
@@ -30,8 +29,7 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
-    // Ratis registers with this server, whose start need not wait for RocksDB's.
-    Thread.ofPlatform().daemon().start(ManagementFactory::getPlatformMBeanServer);
+    disableJmx();
     try {
       restoreDefaultTermination();
       String runSecret =
@@ -47,6 +45,15 @@ public final class NodeMain {
       LOGGER.error("The node failed", e);
     }
     System.exit(1);
+  }
+
+  /**
+   * Ratis has no setting for JMX, whose server takes a tenth of a start's CPU time. It only logs
+   * that the server cannot be created.
+   */
+  private static void disableJmx() {
+    System.setProperty("javax.management.builder.initial", "disabled");
+    System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis.util.JmxRegister", "off");
   }
 
   /** Makes SIGTERM end the process at once. The JVM's exit waits 300 ms for threads in sockets. */

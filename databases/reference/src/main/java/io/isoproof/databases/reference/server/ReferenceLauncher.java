@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.rocksdb.util.Environment;
 
 /** Starts each node in a JVM of its own, with this process's Java runtime and class path. */
 public final class ReferenceLauncher implements NodeLauncher {
@@ -65,7 +66,14 @@ public final class ReferenceLauncher implements NodeLauncher {
     Collections.addAll(command, "-cp", getAbsoluteClassPath(), NodeMain.class.getName());
     command.addAll(new NodeArguments(directory.toAbsolutePath(), cluster, node).formatArguments());
     return new NodeCommand.Foreground(
-        command, Map.of(AccessToken.VARIABLE, cluster.getOption(PluginOption.RUN_SECRET)), "TERM");
+        command,
+        Map.of(
+            AccessToken.VARIABLE,
+            cluster.getOption(PluginOption.RUN_SECRET),
+            // Otherwise RocksDB starts a shell, ldd and grep in each node.
+            "ROCKSDB_MUSL_LIBC",
+            String.valueOf(Environment.isMuslLibc())),
+        "TERM");
   }
 
   @Override

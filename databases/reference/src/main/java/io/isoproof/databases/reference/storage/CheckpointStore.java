@@ -22,7 +22,6 @@ import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -56,8 +55,7 @@ public final class CheckpointStore implements AutoCloseable {
   /** Opens or creates the store in {@code directory}. */
   public CheckpointStore(Path directory) throws IOException {
     Files.createDirectories(directory);
-    // By default each start extracts the library to a new temporary file, which a crash leaks.
-    NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    RocksDbLibrary.loadLibrary(directory);
     importFile = directory.resolve("import.sst");
     // Cold documents are read once and in short ranges, so blocks are small, plain and uncached.
     readOptions = new ReadOptions().setFillCache(false);
