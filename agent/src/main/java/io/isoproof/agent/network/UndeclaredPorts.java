@@ -39,8 +39,7 @@ final class UndeclaredPorts {
     if (processesByNode.isEmpty()) {
       return portsByNode;
     }
-    Map<String, Integer> portsBySocket =
-        ListeningSockets.findPortsBySocket(ProcessHandle.current().pid());
+    Map<String, Integer> portsBySocket = ListeningSockets.findPortsBySocket();
     if (portsBySocket.equals(searchedPortsBySocket)) {
       return portsByNode;
     }

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -42,10 +44,11 @@ public record ListeningSockets(Set<String> linkTargets) {
   }
 
   /**
-   * Returns the port of each listening TCP and UDP socket in the namespace of {@code pid}, by link
+   * Returns the port of each listening TCP and UDP socket in this process's namespace, by link
    * target. A UDP socket in the ephemeral range is a client's, so it is omitted.
    */
-  public static Map<String, Integer> findPortsBySocket(long pid) {
+  public static Map<String, Integer> findPortsBySocket() {
+    long pid = ProcessHandle.current().pid();
     int[] ephemeralRange =
         ProcessEntry.readText(new File("/proc/sys/net/ipv4/ip_local_port_range")).stream()
             .flatMap(text -> ProcessEntry.WHITESPACE.splitAsStream(text.strip()))
@@ -54,17 +57,21 @@ public record ListeningSockets(Set<String> linkTargets) {
     IntPredicate isEphemeral =
         port ->
             ephemeralRange.length == 2 && port >= ephemeralRange[0] && port <= ephemeralRange[1];
-    return Stream.concat(
-            readListeningTcpRows(pid),
-            Stream.of("udp", "udp6")
-                .flatMap(table -> readRows(pid, table, _ -> true))
-                .filter(fields -> fields[3].equals(UDP_UNCONNECTED_STATE))
-                .filter(fields -> !isEphemeral.test(parseLocalPort(fields))))
-        .collect(
-            Collectors.toMap(
-                fields -> formatLinkTarget(fields[9]),
-                ListeningSockets::parseLocalPort,
-                (first, _) -> first));
+    Map<String, Integer> portsBySocket = new HashMap<>();
+    Consumer<String[]> addRow =
+        fields -> portsBySocket.put(formatLinkTarget(fields[9]), parseLocalPort(fields));
+    try {
+      SocketDiagnostics.findPortsByInode()
+          .forEach((inode, port) -> portsBySocket.put(formatLinkTarget(inode.toString()), port));
+    } catch (IOException _) {
+      readListeningTcpRows(pid).forEach(addRow); // The kernel has no tcp_diag module.
+    }
+    Stream.of("udp", "udp6")
+        .flatMap(table -> readRows(pid, table, _ -> true))
+        .filter(fields -> fields[3].equals(UDP_UNCONNECTED_STATE))
+        .filter(fields -> !isEphemeral.test(parseLocalPort(fields)))
+        .forEach(addRow);
+    return portsBySocket;
   }
 
   private static int parseLocalPort(String[] fields) {
