@@ -51,6 +51,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Start-up time of `check`](check-start-up.md)
 - [From the end of the sweep to the verdict](live-check.md)
 - [The live checker's rate, and its last second](live-throughput.md)
+- [A cell's verdict on one core](cell-verdict.md)
 - [How a live checker reads the history](network-checker.md)
 - [Proofs](proofs.md)
 - [A second verifier, from the format's page](standalone-verifier.md)
