@@ -103,7 +103,7 @@ public final class Agent implements AutoCloseable {
 
   /** Recovers the run of an earlier incarnation, heals its faults, and starts dialing. */
   public static Agent start(AgentConfiguration configuration) throws IOException {
-    Machine machine = Machine.inspect(configuration);
+    Machine machine = Machine.inspectMachine(configuration);
     String firewallProblem = machine.missingRequirements().get(FaultTypes.PARTITION.getName());
     if (configuration.firewall() && firewallProblem != null) {
       throw new IOException("--firewall needs root and nftables: " + firewallProblem);

@@ -121,7 +121,7 @@ final class CellCoordinator {
   CoordinatorState readState(AgentRequest.GetCoordinatorState request, boolean member)
       throws IOException {
     Path directory = resolveDirectory();
-    if (findRunningProcess().isPresent() && heartbeat.isOverdue()) {
+    if (findRunningProcess().isPresent() && heartbeat.hasTimedOut()) {
       LOGGER.warn("Killing the coordinator of run {}, because its supervisor hangs", runId);
       killProcess();
     }

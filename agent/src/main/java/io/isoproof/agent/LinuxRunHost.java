@@ -241,8 +241,8 @@ final class LinuxRunHost implements RunHost {
   }
 
   @Override
-  public void releaseRun(boolean hasLeftovers) throws IOException {
-    if (hasLeftovers) {
+  public void releaseRun(boolean needsCleanup) throws IOException {
+    if (needsCleanup) {
       createEndedRun().writeFile();
     } else {
       processes.deleteSecretDigests();

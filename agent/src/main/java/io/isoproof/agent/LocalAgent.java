@@ -102,7 +102,7 @@ public final class LocalAgent {
     if (!process.isAlive()) {
       return OptionalInt.of(process.exitValue());
     }
-    if (heartbeat.isOverdue()) {
+    if (heartbeat.hasTimedOut()) {
       process.destroyForcibly();
     }
     return OptionalInt.empty();

@@ -33,7 +33,7 @@ public record Machine(
       Objects.requireNonNullElse(
           Machine.class.getPackage().getImplementationVersion(), "development");
 
-  static Machine inspect(AgentConfiguration configuration) throws IOException {
+  static Machine inspectMachine(AgentConfiguration configuration) throws IOException {
     Optional<String> networkProblem = Network.findMissingRequirement(configuration);
     Map<String, String> missing = new TreeMap<>();
     for (FaultType type : FaultTypes.BUILT_IN) {

@@ -59,7 +59,7 @@ public final class CampaignReport {
 
   /** Returns the outcome with the lowest nonzero exit code. A missing run is unknown. */
   public RunOutcome.Kind decideKind() {
-    return RunOutcome.Kind.selectDecisive(
+    return RunOutcome.Kind.selectHighestPrecedence(
         Stream.concat(
             tests.stream().map(TestOutcome::decideKind),
             latest.finished() ? Stream.empty() : Stream.of(RunOutcome.Kind.UNKNOWN)));

@@ -24,7 +24,7 @@ record TestOutcome(
   }
 
   RunOutcome.Kind decideKind() {
-    return RunOutcome.Kind.selectDecisive(
+    return RunOutcome.Kind.selectHighestPrecedence(
         Stream.concat(
             results.stream().map(RunResult::kind),
             missingRunCount > 0 ? Stream.of(RunOutcome.Kind.UNKNOWN) : Stream.empty()));

@@ -64,7 +64,7 @@ final class ChildProcesses {
             .start();
     try {
       // The child does nothing before it has its arguments, so a successor knows of every child.
-      ProcessTree child = ProcessTree.identify(process.pid(), "");
+      ProcessTree child = ProcessTree.identifyTree(process.pid(), "");
       DurableFiles.writeJson(resolveIdentityFile(), child);
       Commands.sendJsonLine(process, arguments);
       startListener.accept(process);

@@ -112,7 +112,7 @@ public record CellResult(
             .orElse(null);
     if (results != null
         && kind != RunOutcome.Kind.BAD_INPUT
-        && RunOutcome.Kind.selectDecisive(Stream.of(kind, results.outcome()))
+        && RunOutcome.Kind.selectHighestPrecedence(Stream.of(kind, results.outcome()))
             == results.outcome()) {
       return new CellResult(
           cell,

@@ -51,7 +51,7 @@ record MergedOutcome(Kind kind, String reason) {
                       ? ""
                       : ", with known anomalies in " + Formats.abbreviateList(names)));
     }
-    Kind kind = Kind.selectDecisive(findings.stream().map(MergedOutcome::kind));
+    Kind kind = Kind.selectHighestPrecedence(findings.stream().map(MergedOutcome::kind));
     if (kind == Kind.UNKNOWN && missingCells.size() == cells.size()) {
       for (CellResult cell : cells) {
         if (cell.kind() == Kind.BAD_INPUT) {

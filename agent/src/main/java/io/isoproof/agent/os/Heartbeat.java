@@ -38,7 +38,7 @@ public final class Heartbeat {
   /** Makes {@code file} the heartbeat of this process, until it exits. */
   public static void startWriting(Path file) {
     try {
-      DurableFiles.writeJson(file, ProcessTree.identify(ProcessHandle.current().pid(), ""));
+      DurableFiles.writeJson(file, ProcessTree.identifyTree(ProcessHandle.current().pid(), ""));
     } catch (IOException e) {
       LOGGER.warn("Cannot write {}: {}", file, e.toString()); // Healing must work on a full disk.
     }
@@ -72,7 +72,7 @@ public final class Heartbeat {
    * Returns whether the process has hung. Call it several times a second: longer intervals count as
    * one second, because whatever delayed the caller may have delayed the process too.
    */
-  public boolean isOverdue() {
+  public boolean hasTimedOut() {
     long nowNanos = clockNanos.getAsLong();
     long modifiedMillis = file.lastModified();
     remainingNanos =

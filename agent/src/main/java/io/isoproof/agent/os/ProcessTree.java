@@ -23,12 +23,12 @@ public record ProcessTree(long pid, long startTicks, String bootId, String marke
   public static final String CURRENT_BOOT_ID = readBootId();
 
   /** Returns the tree of the running process {@code pid}. */
-  public static ProcessTree identify(long pid, String marker) throws IOException {
+  public static ProcessTree identifyTree(long pid, String marker) throws IOException {
     return findTree(pid, marker)
         .orElseThrow(() -> new IOException("There is no process with ID " + pid + " to supervise"));
   }
 
-  /** As {@link #identify}, but empty if process {@code pid} has exited. */
+  /** As {@link #identifyTree}, but empty if process {@code pid} has exited. */
   public static Optional<ProcessTree> findTree(long pid, String marker) {
     return ProcessEntry.find(pid)
         .filter(_ -> pid > 1)

@@ -48,7 +48,7 @@ final class ChildProcess {
             .redirectOutput(firstInput == null ? log : Redirect.PIPE);
     builder.environment().put(ProcessTree.MARKER_VARIABLE, marker);
     process = builder.start();
-    tree = ProcessTree.identify(process.pid(), marker);
+    tree = ProcessTree.identifyTree(process.pid(), marker);
     outputReader = Thread.ofPlatform().daemon().start(() -> relayOutput(lineConsumer));
   }
 

@@ -98,7 +98,7 @@ final class HarnessProcess extends LinuxProcess {
   }
 
   @Override
-  public boolean hasDiedWithMachine() {
+  public boolean wasTerminatedByReboot() {
     return getInstance().tree().predatesBoot();
   }
 }

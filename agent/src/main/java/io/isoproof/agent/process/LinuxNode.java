@@ -401,7 +401,7 @@ final class LinuxNode extends LinuxProcess implements NodeProcess {
   }
 
   @Override
-  public boolean hasDiedWithMachine() {
+  public boolean wasTerminatedByReboot() {
     return getProcesses().isEmpty()
         && getProcesses().findMainExit().isEmpty()
         && (!getInstance().service() || getInstance().tree().predatesBoot() || isMonitorKilled());

@@ -137,7 +137,7 @@ public interface ProcessControl {
   default void setCrashReportsIgnored(boolean ignored) {}
 
   /** Returns whether the exited node was killed together with the harness, as in a reboot. */
-  boolean hasDiedWithMachine() throws IOException;
+  boolean wasTerminatedByReboot() throws IOException;
 
   /** Returns whether the process exits within {@code timeout}. */
   boolean awaitExit(Duration timeout) throws IOException;

@@ -125,9 +125,9 @@ public interface RunHost {
   /**
    * Records the end of the run.
    *
-   * @param hasLeftovers whether a process or a fault may remain, so that the run stays stored
+   * @param needsCleanup whether a process or a fault may remain, so that the run stays stored
    */
-  void releaseRun(boolean hasLeftovers) throws IOException;
+  void releaseRun(boolean needsCleanup) throws IOException;
 
   /** Counts the run as finished, and deletes the earlier runs that thereby expire. */
   default void applyRetention() throws IOException {}

@@ -89,14 +89,14 @@ final class SupervisedProcess {
       enterStoppedState("was killed by its agent, which could not write its record");
     } else if (recovered.describesNode() && hasExited(recovered)) {
       adopting = true;
-      if (control.hasDiedWithMachine()) {
+      if (control.wasTerminatedByReboot()) {
         control.killProcess(() -> {});
         enterStoppedState("stopped together with its agent or its machine");
       } else {
         detectExit();
       }
       adopting = false;
-    } else if (recovered.stopPending() && !control.isAlive() && control.hasDiedWithMachine()) {
+    } else if (recovered.stopPending() && !control.isAlive() && control.wasTerminatedByReboot()) {
       updateRecord(recovered.withStopPending(false));
     }
   }

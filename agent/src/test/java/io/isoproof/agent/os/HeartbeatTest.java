@@ -21,14 +21,14 @@ class HeartbeatTest {
     file = directory.resolve("heartbeat");
     heartbeat = new Heartbeat(file, clockNanos::get);
     Files.createFile(file);
-    assertThat(heartbeat.isOverdue()).isFalse();
+    assertThat(heartbeat.hasTimedOut()).isFalse();
   }
 
   private boolean pollRepeatedly(int pollCount, int intervalSeconds) {
     boolean overdue = false;
     for (int index = 0; index < pollCount; index++) {
       clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(intervalSeconds));
-      overdue = heartbeat.isOverdue();
+      overdue = heartbeat.hasTimedOut();
     }
     return overdue;
   }

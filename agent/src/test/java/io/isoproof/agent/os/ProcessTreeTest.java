@@ -19,7 +19,7 @@ class ProcessTreeTest {
     ProcessBuilder builder = new ProcessBuilder("setsid", "sh", "-c", script);
     builder.environment().put(ProcessTree.MARKER_VARIABLE, MARKER);
     process = builder.start();
-    tree = ProcessTree.identify(process.pid(), MARKER);
+    tree = ProcessTree.identifyTree(process.pid(), MARKER);
     assertThat(process.getInputStream().read()).isEqualTo('\n');
   }
 

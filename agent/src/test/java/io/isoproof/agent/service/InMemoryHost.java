@@ -218,8 +218,8 @@ final class InMemoryHost implements AgentHost {
     public void archiveNodes(List<String> names, boolean deleteData) {}
 
     @Override
-    public void releaseRun(boolean hasLeftovers) {
-      released = !hasLeftovers;
+    public void releaseRun(boolean needsCleanup) {
+      released = !needsCleanup;
       ended = true;
     }
 
@@ -410,7 +410,7 @@ final class InMemoryHost implements AgentHost {
     }
 
     @Override
-    public boolean hasDiedWithMachine() {
+    public boolean wasTerminatedByReboot() {
       return poweredOff;
     }
 

@@ -171,7 +171,7 @@ public record RunResult(
   /** Returns this result with the outcome {@code otherKind}, if that is the more decisive one. */
   public RunResult addProblem(RunOutcome.Kind otherKind, String otherReason) {
     return otherKind.isPassing()
-            || RunOutcome.Kind.selectDecisive(Stream.of(kind, otherKind)) == kind
+            || RunOutcome.Kind.selectHighestPrecedence(Stream.of(kind, otherKind)) == kind
         ? this
         : new RunResult(otherKind, otherReason, anomalies, measurements, setup, false, warning);
   }

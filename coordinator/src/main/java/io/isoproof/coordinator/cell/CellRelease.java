@@ -33,7 +33,7 @@ public record CellRelease(EventLoop loop, Fleet fleet, RunFiles files) {
    * cell's run wherever it is open, because a replacement coordinator may have opened it again.
    * Returns the faults that may remain.
    */
-  List<String> dissolveCells(List<Cell> cells, boolean leaveNodesRunning) {
+  List<String> releaseCells(List<Cell> cells, boolean leaveNodesRunning) {
     Map<AgentSession, String> runIds = new LinkedHashMap<>();
     for (Cell cell : cells) {
       for (String name : cell.agents()) {

@@ -78,7 +78,7 @@ public final class RootCoordinator {
         },
         EventLoop.NO_TIMEOUT);
     RunOutcome outcome = CellSummary.mergeOutcomes(new RunFiles(host.getRunDirectory()));
-    dissolveCells();
+    releaseCells();
     return outcome;
   }
 
@@ -135,9 +135,9 @@ public final class RootCoordinator {
    * The agents of a cell without a final result stay in it, so that {@code isoproof heal} can
    * resume it.
    */
-  private void dissolveCells() {
+  private void releaseCells() {
     new CellRelease(loop, fleet, new RunFiles(host.getRunDirectory()))
-        .dissolveCells(
+        .releaseCells(
             cells.stream().filter(CellFollower::hasFinalResult).map(CellFollower::getCell).toList(),
             manifest.configuration().database().leaveRunning())
         .forEach(host::printMessage);

@@ -39,7 +39,7 @@ final class HealProgress {
   private final NavigableMap<String, Reply> unhealedAgents = new TreeMap<>();
 
   private final NavigableMap<String, String> problemByUnreadyNode = new TreeMap<>();
-  private final Set<String> overdueAgents = new HashSet<>();
+  private final Set<String> timedOutAgents = new HashSet<>();
 
   /** The overdue agents that reported a failure. A later loss does not excuse them. */
   private final Set<String> failedAgents = new HashSet<>();
@@ -54,7 +54,7 @@ final class HealProgress {
   private final Set<String> absentAgents = new HashSet<>();
 
   /** The targets that missed their deadline. A later loss does not excuse them. */
-  private final Set<String> overdueNodes = new HashSet<>();
+  private final Set<String> timedOutNodes = new HashSet<>();
 
   /** When an agent last confirmed that it has undone the fault. */
   private long undoMillis;
@@ -73,9 +73,9 @@ final class HealProgress {
     undoMillis = effects.getClockMillis();
     for (StuckPart part : record.stuckParts()) {
       if (part.undone()) {
-        overdueNodes.addAll(part.nodes());
+        timedOutNodes.addAll(part.nodes());
       } else if (!part.lost()) {
-        overdueAgents.add(part.agent());
+        timedOutAgents.add(part.agent());
       }
     }
   }
@@ -117,7 +117,7 @@ final class HealProgress {
           if (effects.isMachineLost(agent) && !failedAgents.contains(agent)) {
             // A machine answers before its agent has started, so the timeout begins again then.
             restartTimeout(agent, healingMillis);
-            overdueAgents.remove(agent);
+            timedOutAgents.remove(agent);
           }
           if (!effects.isAgentResponsive(agent)) {
             absenceMillisByAgent.put(agent, healingMillis);
@@ -135,7 +135,7 @@ final class HealProgress {
           if (healingMillis - timeoutStartMillisByAgent.getOrDefault(agent, 0L)
               >= timeouts.heal().toMillis()
                   + (mayAwaitRecovery ? timeouts.recovery().toMillis() : 0)) {
-            overdueAgents.add(agent);
+            timedOutAgents.add(agent);
             if (failed && !effects.isMachineLost(agent)) {
               failedAgents.add(agent);
             }
@@ -161,17 +161,17 @@ final class HealProgress {
             agent -> faultAgents.contains(agent) && !unhealedAgents.containsKey(agent))) {
       // The fault that holds a removed node awaits only its readiness, and not its rejoin.
       if ((fault.removesNodes() || !heldNodes.contains(node))
-          && (overdueNodes.contains(node)
+          && (timedOutNodes.contains(node)
               || !effects.isNodeExempt(node, fault.computeClusterIndex()))) {
         pollRecovery(node)
             .ifPresentOrElse(
                 problem -> problemByUnreadyNode.put(node, problem),
-                () -> overdueNodes.remove(node));
+                () -> timedOutNodes.remove(node));
       }
     }
     problemByUnreadyNode.keySet().stream()
         .filter(this::hasMissedRecovery)
-        .forEach(overdueNodes::add);
+        .forEach(timedOutNodes::add);
   }
 
   /** A node that was lost before it had rejoined still counts as down if its machine returns. */
@@ -183,7 +183,7 @@ final class HealProgress {
                         && !unhealedAgents.containsKey(agent)
                         && effects.isMachineLost(agent))
             .stream()
-            .filter(node -> !overdueNodes.contains(node) && pollRecovery(node).isPresent())
+            .filter(node -> !timedOutNodes.contains(node) && pollRecovery(node).isPresent())
             .map(this::getAgent)
             .toList());
   }
@@ -208,8 +208,8 @@ final class HealProgress {
 
   /** Ends the wait for everything that is pending. */
   void expireDeadlines() {
-    overdueAgents.addAll(unhealedAgents.keySet());
-    overdueNodes.addAll(problemByUnreadyNode.keySet());
+    timedOutAgents.addAll(unhealedAgents.keySet());
+    timedOutNodes.addAll(problemByUnreadyNode.keySet());
   }
 
   private List<String> listTargetNodes(Predicate<String> agentFilter) {
@@ -237,7 +237,7 @@ final class HealProgress {
   }
 
   private boolean isAgentStuck(String agent) {
-    return overdueAgents.contains(agent) || effects.isMachineLost(agent);
+    return timedOutAgents.contains(agent) || effects.isMachineLost(agent);
   }
 
   /** Returns whether the agent is back from an absence, and is yet to answer a heal request. */
@@ -257,7 +257,7 @@ final class HealProgress {
         && unhealedAgents.keySet().stream()
             .allMatch(exempt.or(agent -> isAgentStuck(agent) && !hasReturned(agent)))
         && problemByUnreadyNode.keySet().stream()
-            .allMatch(node -> overdueNodes.contains(node) || exempt.test(getAgent(node)));
+            .allMatch(node -> timedOutNodes.contains(node) || exempt.test(getAgent(node)));
   }
 
   /** Returns {@code record} with the parts that are stuck now, if there are any. */
@@ -271,7 +271,7 @@ final class HealProgress {
             boolean lost =
                 effects.isMachineLost(agent)
                     && !failedAgents.contains(agent)
-                    && listTargetNodes(agent::equals).stream().noneMatch(overdueNodes::contains);
+                    && listTargetNodes(agent::equals).stream().noneMatch(timedOutNodes::contains);
             parts.add(new StuckPart(agent, listStuckNodes(agent, lost), lost, false));
             problemsByAgent.put(agent, lost ? "the machine is lost" : reply.detail());
             undoCommands.add(
@@ -280,15 +280,15 @@ final class HealProgress {
                     + agent);
           }
         });
-    SortedMap<String, List<String>> overdueNodesByAgent = new TreeMap<>();
+    SortedMap<String, List<String>> timedOutNodesByAgent = new TreeMap<>();
     problemByUnreadyNode.forEach(
         (node, problem) -> {
-          if (overdueNodes.contains(node)) {
-            overdueNodesByAgent.computeIfAbsent(getAgent(node), _ -> new ArrayList<>()).add(node);
+          if (timedOutNodes.contains(node)) {
+            timedOutNodesByAgent.computeIfAbsent(getAgent(node), _ -> new ArrayList<>()).add(node);
             problemsByAgent.merge(getAgent(node), problem, (first, next) -> first + "; " + next);
           }
         });
-    overdueNodesByAgent.forEach(
+    timedOutNodesByAgent.forEach(
         (agent, nodes) -> parts.add(new StuckPart(agent, nodes, false, true)));
     return parts.isEmpty()
         ? Optional.empty()

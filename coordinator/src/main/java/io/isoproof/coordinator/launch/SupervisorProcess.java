@@ -46,7 +46,7 @@ public final class SupervisorProcess {
         new ProcessBuilder(command).inheritIO().redirectInput(ProcessBuilder.Redirect.PIPE).start();
     Commands.sendJsonLine(process, localOptions);
     while (!process.waitFor(POLL_INTERVAL)) {
-      if (heartbeat.isOverdue()) {
+      if (heartbeat.hasTimedOut()) {
         process.toHandle().destroyForcibly();
       }
     }

@@ -56,7 +56,7 @@ final class Standby {
   private long workloadEndMillis = Long.MAX_VALUE;
 
   /** When the silence of {@link #activeAddress} ends the wait, while it has one. */
-  private long silenceDeadlineMillis = Long.MAX_VALUE;
+  private long responseDeadlineMillis = Long.MAX_VALUE;
 
   /** {@code sawCoordinator} is true if this process has given way to another coordinator. */
   Standby(CoordinatorHost host, boolean sawCoordinator) {
@@ -101,7 +101,7 @@ final class Standby {
       if (hasContact) {
         sawCoordinator = true;
         deadlineMillis = loop.getClockMillis() + computeTakeoverDelay().toMillis();
-      } else if (loop.getClockMillis() >= Math.min(deadlineMillis, silenceDeadlineMillis)) {
+      } else if (loop.getClockMillis() >= Math.min(deadlineMillis, responseDeadlineMillis)) {
         if (needsContact && !sawCoordinator) {
           printUnknownOutcome(
               "No coordinator answered at " + manifest.listOtherCoordinators() + ".");
@@ -179,7 +179,7 @@ final class Standby {
 
   private void recordStatus(String address, RunStatus status) {
     activeAddress = address;
-    silenceDeadlineMillis = Long.MAX_VALUE;
+    responseDeadlineMillis = Long.MAX_VALUE;
     workloadEndMillis =
         switch (status.phase()) {
           case STARTING -> Long.MAX_VALUE;
@@ -211,16 +211,16 @@ final class Standby {
     }
     long startMillis = loop.getClockMillis();
     long endMillis = startMillis + SILENCE_TIMEOUT.plusSeconds(getPosition()).toMillis();
-    silenceDeadlineMillis = Math.min(silenceDeadlineMillis, Math.max(endMillis, workloadEndMillis));
+    responseDeadlineMillis = Math.min(responseDeadlineMillis, Math.max(endMillis, workloadEndMillis));
     try {
       return loop.awaitResult(
           reply,
           Duration.ofMillis(
-              Math.min(REQUEST_TIMEOUT.toMillis(), silenceDeadlineMillis - startMillis)));
+              Math.min(REQUEST_TIMEOUT.toMillis(), responseDeadlineMillis - startMillis)));
     } finally {
       if (reply.state() == Future.State.SUCCESS
           || (reply.isDone() && loop.getClockMillis() - startMillis < MAX_REFUSAL_MILLIS)) {
-        silenceDeadlineMillis = Long.MAX_VALUE;
+        responseDeadlineMillis = Long.MAX_VALUE;
       }
     }
   }

@@ -192,7 +192,7 @@ public final class PlacementPlanner {
             ? listRecorderCandidates(
                 names.size() - Math.min(missingAgentCount, (names.size() - 1) / 2), 1)
             : listRecorderCandidates(1, names.size());
-    AgentDescription guestAgent = candidates.getFirst();
+    AgentDescription temporaryAgent = candidates.getFirst();
     List<Location> recorders = new ArrayList<>();
     for (String name : names) {
       if (candidates.isEmpty()) {
@@ -200,9 +200,9 @@ public final class PlacementPlanner {
         recorders.add(
             new Location(
                 name,
-                guestAgent.name(),
-                guestAgent.host(),
-                guestAgent.firstPort() + recorders.size(),
+                temporaryAgent.name(),
+                temporaryAgent.host(),
+                temporaryAgent.firstPort() + recorders.size(),
                 1));
         continue;
       }

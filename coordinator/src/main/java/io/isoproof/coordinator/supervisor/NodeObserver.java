@@ -134,7 +134,7 @@ final class NodeObserver {
       observation.seenAgentMillis = change.agentClockMillis();
     }
     context.fleet().addReportListener(this::processReport);
-    context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::detectSilence);
+    context.loop().addPeriodicTask(RunContext.RECONCILE_PERIOD, this::detectReportTimeouts);
   }
 
   NodeTimeline getTimeline() {
@@ -264,7 +264,7 @@ final class NodeObserver {
     }
   }
 
-  private void detectSilence() {
+  private void detectReportTimeouts() {
     long timeoutMillis = REPORT_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
     List<Observation> silent =
         observationsByNode.values().stream()

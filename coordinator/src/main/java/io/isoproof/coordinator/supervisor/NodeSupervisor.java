@@ -141,7 +141,7 @@ public final class NodeSupervisor {
     observer.awaitReports();
     long startMillis = context.getClockMillis();
     Duration timeout = context.getTimeouts().recovery();
-    Predicate<ManagedNode> isOverdue =
+    Predicate<ManagedNode> hasTimedOut =
         node ->
             context.getClockMillis()
                     - Math.max(startMillis, findRestartMillis(node.name).orElse(startMillis))
@@ -150,11 +150,11 @@ public final class NodeSupervisor {
         .loop()
         .runUntil(
             () ->
-                nodesByName.values().stream().filter(ManagedNode::isRestarting).allMatch(isOverdue),
+                nodesByName.values().stream().filter(ManagedNode::isRestarting).allMatch(hasTimedOut),
             timeout.multipliedBy(2));
     for (ManagedNode node : nodesByName.values()) {
       if (findRestartMillis(node.name).isPresent()
-          && isOverdue.test(node)
+          && hasTimedOut.test(node)
           && context.listNodeLocations(node.clusterIndex).stream()
               .map(Placement.Location::name)
               .noneMatch(peer -> isNodeStuck.test(peer) && !isNodeLost(peer))) {

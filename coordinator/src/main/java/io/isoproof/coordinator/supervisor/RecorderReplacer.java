@@ -130,7 +130,7 @@ final class RecorderReplacer {
   /** Null until this coordinator can append to the log. */
   private @Nullable Set<Location> loggedLocations;
 
-  private boolean guestsSuspended;
+  private boolean temporaryPlacementsSuspended;
 
   /** When the next move may be proposed, by the running clock. */
   private long nextProposalMillis = Long.MIN_VALUE;
@@ -175,9 +175,9 @@ final class RecorderReplacer {
 
   /** Replaces the failed recorders, given fresh {@code statuses} of the current placement. */
   void replaceFailedRecorders(List<RecorderStatus> statuses) {
-    guestsSuspended =
+    temporaryPlacementsSuspended =
         isMajority(
-            statuses, status -> RecorderSupervisor.isActive(status) && !isGuest(status.index()));
+            statuses, status -> RecorderSupervisor.isActive(status) && !isTemporaryPlacement(status.index()));
     watchdog.processStatuses(statuses);
     long nowMillis = context.loop().getRunningMillis();
     if (isMajority(statuses, RecorderSupervisor::isActive)) {
@@ -225,11 +225,11 @@ final class RecorderReplacer {
 
   /** Returns whether the recorder is a guest that is not needed now. */
   boolean isSuspended(int index) {
-    return guestsSuspended && isGuest(index);
+    return temporaryPlacementsSuspended && isTemporaryPlacement(index);
   }
 
   /** Of the recorders on one agent of a fleet, all but the earliest are guests. */
-  private boolean isGuest(int index) {
+  private boolean isTemporaryPlacement(int index) {
     Location location = getLocations().get(index);
     return location.placementEpoch() > 0
         && getLocations().stream()
@@ -359,11 +359,11 @@ final class RecorderReplacer {
   /** Returns whether the recorder has moved, or may move. */
   private boolean replaceRecorder(int index, List<RecorderStatus> statuses, boolean firstStart) {
     Location failed = getLocations().get(index);
-    boolean allowsGuest =
+    boolean allowsTemporaryPlacement =
         firstStart
-            && isMajority(statuses, status -> status.index() != index && !isGuest(status.index()));
+            && isMajority(statuses, status -> status.index() != index && !isTemporaryPlacement(status.index()));
     long storedBytes = statuses.stream().mapToLong(RecorderStatus::usedBytes).max().orElse(0);
-    Optional<AgentDescription> spare = findSpare(failed, storedBytes, allowsGuest);
+    Optional<AgentDescription> spare = findSpare(failed, storedBytes, allowsTemporaryPlacement);
     if (spare.isPresent() && failed.placementEpoch() < CrashVector.MAX_PLACEMENT_EPOCH) {
       AgentDescription agent = spare.get();
       String address = Addresses.format(agent.host(), agent.firstPort() + index);
@@ -384,7 +384,7 @@ final class RecorderReplacer {
           "recorder %s %s. To replace it, start another agent with the role 'recorder' and disk space for the history"
               .formatted(
                   failed.name(),
-                  isGuest(index)
+                  isTemporaryPlacement(index)
                       ? "has no machine of its own"
                       : (watchdog.isUnresponsive(index)
                               ? "does not serve on agent "
@@ -407,7 +407,7 @@ final class RecorderReplacer {
 
   /** Prefers a host without a recorder, then the most specialized agent, then the idlest. */
   private Optional<AgentDescription> findSpare(
-      Location failed, long storedBytes, boolean allowsGuest) {
+      Location failed, long storedBytes, boolean allowsTemporaryPlacement) {
     long requiredBytes =
         Math.max(storedBytes, PlacementPlanner.estimateHistoryBytes(context.getConfiguration()));
     List<String> usedAgents = getLocations().stream().map(Location::agent).toList();
@@ -418,7 +418,7 @@ final class RecorderReplacer {
                 agent.getDescription().roles().contains(Role.RECORDER)
                     && agent.getDescription().hasDiskSpace(requiredBytes, 0)
                     && context.fleet().isAgentResponsive(agent.getName())
-                    && (allowsGuest || !usedAgents.contains(agent.getName()))
+                    && (allowsTemporaryPlacement || !usedAgents.contains(agent.getName()))
                     && agent.findRepeatedFailure(failed.name()).isEmpty()
                     && agent.findProcess(failed.name()).stream()
                         .allMatch(RecorderReplacer::isStopped))

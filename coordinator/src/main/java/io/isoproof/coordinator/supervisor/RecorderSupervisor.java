@@ -49,7 +49,7 @@ public final class RecorderSupervisor {
   private final ControlClient client;
   private final ExitMonitor exitMonitor;
   private final RecorderReplacer replacer;
-  private final List<SpaceShortage> shortages;
+  private final List<LowDiskSpace> shortages;
   private final long[] lastActiveMillis;
   private List<RecorderStatus> statuses;
   private long lastMajorityMillis;
@@ -69,7 +69,7 @@ public final class RecorderSupervisor {
     lastActiveMillis = locations.stream().mapToLong(_ -> lastMajorityMillis).toArray();
     long maxBytes = context.getConfiguration().recording().maxBytes();
     shortages =
-        locations.stream().map(_ -> new SpaceShortage(maxBytes, FULL_DISK_TIMEOUT)).toList();
+        locations.stream().map(_ -> new LowDiskSpace(maxBytes, FULL_DISK_TIMEOUT)).toList();
     statuses =
         IntStream.range(0, locations.size()).mapToObj(RecorderStatus::createUnreachable).toList();
     IntStream.range(0, locations.size())
@@ -281,13 +281,13 @@ public final class RecorderSupervisor {
   /** Returns why no more transactions can be recorded, if that is so. */
   public Optional<String> findRecordingFailure() {
     if (isMajorityLost()) {
-      return findSpaceShortage(SpaceShortage::wasLowAtLastAnswer)
+      return findLowDiskSpace(LowDiskSpace::wasLowAtLastAnswer)
           .or(() -> Optional.of("a majority of the recorders is lost"))
           .map(reason -> reason + ": " + formatStates());
     }
-    return findSpaceShortage(
-        SpaceShortage::endsRecording,
-        SpaceShortage::endsRecording,
+    return findLowDiskSpace(
+        LowDiskSpace::endsRecording,
+        LowDiskSpace::endsRecording,
         context.getTimeouts().recorderMajority());
   }
 
@@ -296,19 +296,19 @@ public final class RecorderSupervisor {
     return findRecordingFailure()
         .or(
             () ->
-                findSpaceShortage(
-                    SpaceShortage::endsWorkload,
+                findLowDiskSpace(
+                    LowDiskSpace::endsWorkload,
                     shortage -> !shortage.hasSpaceForWorkload(),
                     FULL_DISK_TIMEOUT));
   }
 
   /** Returns whether the test's {@code recording.max-size} leaves no space on a majority. */
   public boolean isAtSizeLimit() {
-    return findSpaceShortage(SpaceShortage::isAtSizeLimit).isPresent();
+    return findLowDiskSpace(LowDiskSpace::isAtSizeLimit).isPresent();
   }
 
-  private Optional<String> findSpaceShortage(Predicate<SpaceShortage> lacksSpace) {
-    return findSpaceShortage(lacksSpace, lacksSpace, Duration.ZERO);
+  private Optional<String> findLowDiskSpace(Predicate<LowDiskSpace> lacksSpace) {
+    return findLowDiskSpace(lacksSpace, lacksSpace, Duration.ZERO);
   }
 
   /**
@@ -316,14 +316,14 @@ public final class RecorderSupervisor {
    *
    * @param absenceTimeout how long a recorder that had space still counts after it was last active
    */
-  private Optional<String> findSpaceShortage(
-      Predicate<SpaceShortage> isLasting,
-      Predicate<SpaceShortage> lacksSpace,
+  private Optional<String> findLowDiskSpace(
+      Predicate<LowDiskSpace> isLasting,
+      Predicate<LowDiskSpace> lacksSpace,
       Duration absenceTimeout) {
     return shortages.stream().anyMatch(isLasting)
             && !holdsForMajority(
                 status -> {
-                  SpaceShortage shortage = shortages.get(status.index());
+                  LowDiskSpace shortage = shortages.get(status.index());
                   return isActive(status)
                       ? !lacksSpace.test(shortage)
                       : !shortage.wasLowAtLastAnswer()

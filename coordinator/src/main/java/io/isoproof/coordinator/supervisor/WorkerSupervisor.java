@@ -229,12 +229,12 @@ public final class WorkerSupervisor {
       } else if (mode != Mode.CLOSED
           && process.getRecordingStallMillis() > RECORDING_STALL_TIMEOUT_MILLIS) {
         process.resetRecordingStall();
-        process.findAgentName().ifPresent(this::evacuateAgent);
+        process.findAgentName().ifPresent(this::moveWorkersFromAgent);
       }
     }
   }
 
-  private void evacuateAgent(String agent) {
+  private void moveWorkersFromAgent(String agent) {
     agents.addRecordingFailure(agent);
     if (!agents.listEligibleAgents().isEmpty()) {
       processes.stream()

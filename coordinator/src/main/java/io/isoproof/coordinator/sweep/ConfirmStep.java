@@ -18,14 +18,14 @@ final class ConfirmStep extends SweepStep {
   private final Rereads rereads;
   private final IncompleteLists lists;
   private final List<Long> missingKeys;
-  private final boolean isOverdue;
+  private final boolean hasTimedOut;
 
   ConfirmStep(SweptCluster cluster, Rereads rereads, IncompleteLists lists) {
     super(cluster, SweepState.CONFIRM);
     this.rereads = rereads;
     this.lists = lists;
     missingKeys = lists.listMissingKeys();
-    isOverdue = getStartMillis() >= rereads.recoveryDeadlineMillis;
+    hasTimedOut = getStartMillis() >= rereads.recoveryDeadlineMillis;
   }
 
   @Override
@@ -40,7 +40,7 @@ final class ConfirmStep extends SweepStep {
     }
     // While there is time, half of the keys stay untouched, so that they can appear on their own.
     List<Long> keys =
-        isOverdue
+        hasTimedOut
             ? lists.selectKeysEvenly(LAST_EXAMPLE_COUNT)
             : lists.selectKeysByMissingAppends(
                 Math.min(EXAMPLE_COUNT, Math.ceilDiv(missingKeys.size(), 2)));
@@ -66,7 +66,7 @@ final class ConfirmStep extends SweepStep {
     } else if (!origin.isOnlyProcess() && cluster.tryCountRestart()) {
       // The other process's appends may make up for lost ones. A new listing expects them.
       restartSweep();
-    } else if (isOverdue) {
+    } else if (hasTimedOut) {
       cluster.nodes.forEach(node -> rereads.recordLag(node, lists, false));
       String detail = rereads.describeLag(missingKeys, true);
       cluster.listActiveNodes().forEach(node -> node.setStatus(Status.FAILED, detail));

@@ -46,7 +46,7 @@ final class ConvergeStep extends PassStep {
   @Override
   void updateNodes(long passStartMillis) {
     if (!mayKeysExplainSilence()) {
-      rereads.silenceDeadlineMillis = Long.MAX_VALUE;
+      rereads.responseDeadlineMillis = Long.MAX_VALUE;
       super.updateNodes(passStartMillis);
     }
     for (SweptNode node : cluster.nodes) {
@@ -61,12 +61,12 @@ final class ConvergeStep extends PassStep {
       return false;
     }
     if (!cluster.hasAwaitedNode()) {
-      rereads.silenceDeadlineMillis =
+      rereads.responseDeadlineMillis =
           Math.min(
-              rereads.silenceDeadlineMillis,
+              rereads.responseDeadlineMillis,
               getNowMillis() + cluster.timeouts.recovery().toMillis());
     }
-    return getNowMillis() < rereads.silenceDeadlineMillis
+    return getNowMillis() < rereads.responseDeadlineMillis
         || !lists.lacksRereadOfServedKey()
         || retriesServedKeys();
   }

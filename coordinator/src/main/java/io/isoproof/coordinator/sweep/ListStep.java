@@ -43,7 +43,7 @@ final class ListStep extends SweepStep {
 
   private void startRereads(Page page) {
     IncompleteLists lists = new IncompleteLists(page, cluster.nodes);
-    boolean readsOnlyServedKeys = getNowMillis() >= rereads.silenceDeadlineMillis;
+    boolean readsOnlyServedKeys = getNowMillis() >= rereads.responseDeadlineMillis;
     // A worker gives up on a node after a series of failures, so the served keys come first.
     List<KeySelection.Listed> selections =
         (readsOnlyServedKeys ? Stream.of(true) : Stream.of(true, false))

@@ -24,7 +24,7 @@ final class Rereads {
    * Set while every node has timed out and none answers for a key. From this time on, only the keys
    * that a node has served before are reread.
    */
-  long silenceDeadlineMillis = Long.MAX_VALUE;
+  long responseDeadlineMillis = Long.MAX_VALUE;
 
   /** When the effects of the last confirming append have had the time to settle. */
   long settledMillis = Long.MIN_VALUE;
@@ -67,10 +67,10 @@ final class Rereads {
   }
 
   /** Judges any node, because one that is no longer read may have served an earlier read. */
-  void recordLag(SweptNode node, IncompleteLists lists, boolean isOverdue) {
+  void recordLag(SweptNode node, IncompleteLists lists, boolean hasTimedOut) {
     List<Long> keys = lists.listLaggingKeys(node.index);
     node.recordLag(keys.isEmpty() ? null : describeLag(keys, false));
-    if (isOverdue
+    if (hasTimedOut
         && !keys.isEmpty()
         && node.isActive()
         && !node.hasUnansweredRead()
@@ -79,11 +79,11 @@ final class Rereads {
     }
   }
 
-  String describeLag(List<Long> keys, boolean isOverdue) {
+  String describeLag(List<Long> keys, boolean hasTimedOut) {
     return "lacks committed appends of at least %d keys, such as key %d%s"
         .formatted(
             keys.size(),
             keys.getFirst(),
-            isOverdue ? ", after " + formatDuration(cluster.timeouts.recovery()) : "");
+            hasTimedOut ? ", after " + formatDuration(cluster.timeouts.recovery()) : "");
   }
 }

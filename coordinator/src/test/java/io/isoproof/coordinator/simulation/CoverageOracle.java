@@ -24,7 +24,7 @@ import java.util.stream.LongStream;
  * Checks a finished run's figures against the truth, within the error of their measurement, and its
  * outcome against those figures exactly.
  */
-record CoverageOracle(SimulatedRun run, RunTruth truth, CheckOutcome outcome) {
+record CoverageOracle(SimulatedRun run, ReferenceModel truth, CheckOutcome outcome) {
   private static final int MIN_APPEND_COUNT = 10;
 
   /** The ticks of one record, and the one that records it. */

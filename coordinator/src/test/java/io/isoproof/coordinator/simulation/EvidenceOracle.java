@@ -8,7 +8,7 @@ import io.isoproof.coordinator.run.ReadinessMonitor;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
-import io.isoproof.coordinator.simulation.RunTruth.Node;
+import io.isoproof.coordinator.simulation.ReferenceModel.Node;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.log.FaultSkipped;
@@ -28,7 +28,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Compares what a finished run's log says about machines, nodes and faults with the truth. */
-record EvidenceOracle(SimulatedRun run, RunTruth truth) {
+record EvidenceOracle(SimulatedRun run, ReferenceModel truth) {
   /** The error of a time in a node's timeline. */
   private static final long TOLERANCE_MILLIS = 3_000;
 
@@ -265,7 +265,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             .filter(node -> !isLostBefore(node.machine(), dueMillis))
             .toList();
     require(
-        database.hungChecks.containsAny(dueMillis - RunTruth.DETECTION_MILLIS, decisionMillis)
+        database.hungChecks.containsAny(dueMillis - ReferenceModel.DETECTION_MILLIS, decisionMillis)
             || awaitsAgentToStart(database, dueMillis)
             || remainingNodes.stream()
                 .anyMatch(
@@ -335,12 +335,12 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                 truth.streamNodes(database).map(Node::machine),
                 run.fleet.machines.stream().filter(machine -> machine.roles.contains(Role.WORKER)))
             .map(machine -> truth.observer.getSamples(machine).agentAway())
-            .anyMatch(away -> away.containsAny(dueMillis - RunTruth.DETECTION_MILLIS, dueMillis));
+            .anyMatch(away -> away.containsAny(dueMillis - ReferenceModel.DETECTION_MILLIS, dueMillis));
   }
 
   /** Returns whether the harness must have found {@code machine} lost at {@code timeMillis}. */
   private boolean isLostBefore(SimulatedMachine machine, long timeMillis) {
-    long sinceMillis = timeMillis - truth.agentTimeoutMillis - RunTruth.DETECTION_MILLIS;
+    long sinceMillis = timeMillis - truth.agentTimeoutMillis - ReferenceModel.DETECTION_MILLIS;
     return !truth.hasFailure(sinceMillis, timeMillis, truth::disturbsCoordinator)
         && truth.hasFailure(
             0, sinceMillis, failure -> failure.machine().equals(machine) && truth.isLoss(failure));
@@ -411,7 +411,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
 
   private boolean hasFailureNear(ScheduledFault fault, Predicate<InjectedFailure> condition) {
     return truth.hasFailure(
-        toVirtualMillis(fault.startMillis()) - RunTruth.DETECTION_MILLIS,
+        toVirtualMillis(fault.startMillis()) - ReferenceModel.DETECTION_MILLIS,
         computeLatestStartMillis(fault),
         condition);
   }
@@ -440,7 +440,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             && !truth.observer.coordinated.containsAll(
                 Math.max(
                     failure.startMillis(),
-                    toVirtualMillis(fault.startMillis()) - RunTruth.DETECTION_MILLIS),
+                    toVirtualMillis(fault.startMillis()) - ReferenceModel.DETECTION_MILLIS),
                 Math.min(truth.getEndMillis(failure), computeLatestStartMillis(fault))))
         || failure.kind() == FailureKind.FULL_DISK
         || truth.coincidesWithRecorderFault(failure)
@@ -465,7 +465,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
                 !other.skippable()
                     && roles.contains(other.specification().role())
                     && other.startMillis() <= latestStartMillis
-                    && other.startMillis() + other.durationMillis() + RunTruth.DETECTION_MILLIS
+                    && other.startMillis() + other.durationMillis() + ReferenceModel.DETECTION_MILLIS
                         >= fault.startMillis());
   }
 
@@ -497,7 +497,7 @@ record EvidenceOracle(SimulatedRun run, RunTruth truth) {
             effectMillis,
             EnumSet.complementOf(EnumSet.of(TargetRole.CHECKER, TargetRole.WORKER)))
         || truth.streamNodes(database).anyMatch(node -> truth.hasLostDisk(node.machine()))
-        || lacksCoordinator(database, dueMillis - RunTruth.DETECTION_MILLIS, dueMillis)
+        || lacksCoordinator(database, dueMillis - ReferenceModel.DETECTION_MILLIS, dueMillis)
         || run.isStoppedByUser()) {
       return;
     }

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Whether a run that started its workload tested too little. */
-record ExpectedCoverage(RunTruth truth) {
+record ExpectedCoverage(ReferenceModel truth) {
   /** Workers count once a second, and a killed worker loses its last record. */
   static final long TOLERANCE_MILLIS = 2_000;
 

@@ -8,7 +8,7 @@ import io.isoproof.agent.protocol.Role;
 import io.isoproof.coordinator.simulation.FailureInjector.FailureKind;
 import io.isoproof.coordinator.simulation.FailureInjector.InjectedFailure;
 import io.isoproof.coordinator.simulation.FailureInjector.Victim;
-import io.isoproof.coordinator.simulation.RunTruth.Node;
+import io.isoproof.coordinator.simulation.ReferenceModel.Node;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.RunPhase;
 import io.isoproof.run.outcome.RunOutcome;
@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 /**
  * The rules of docs/outcome.md, applied to what really happened in a run that started its workload.
  */
-record ExpectedFindings(RunTruth truth) {
+record ExpectedFindings(ReferenceModel truth) {
   /** Returns each outcome whose row of the table may be the first that applies. */
   Set<RunOutcome.Kind> listOutcomes() {
     Set<RunOutcome.Kind> kinds = EnumSet.noneOf(RunOutcome.Kind.class);
@@ -171,7 +171,7 @@ record ExpectedFindings(RunTruth truth) {
                 .anyMatch(
                     millis ->
                         millis <= brokenMillis + SimulatedFleet.TICK_MILLIS
-                            && brokenMillis - millis < RunTruth.DETECTION_MILLIS))
+                            && brokenMillis - millis < ReferenceModel.DETECTION_MILLIS))
         && truth.getSamples(node).serving().containsAny(brokenMillis, truth.endMillis);
   }
 
@@ -239,7 +239,7 @@ record ExpectedFindings(RunTruth truth) {
                             .observer
                             .getSamples(machine)
                             .unreachable()
-                            .containsAny(sweptMillis - RunTruth.DETECTION_MILLIS, sweptMillis));
+                            .containsAny(sweptMillis - ReferenceModel.DETECTION_MILLIS, sweptMillis));
   }
 
   /** Only a run without a proof is left to a heal, which would repeat the sweep. */
@@ -248,7 +248,7 @@ record ExpectedFindings(RunTruth truth) {
         && (truth.hasLateFailure(failure -> !truth.isTolerated(failure))
             || truth
                 .listWorkerMachines(
-                    truth.observer.sealRequestMillis - RunTruth.DETECTION_MILLIS,
+                    truth.observer.sealRequestMillis - ReferenceModel.DETECTION_MILLIS,
                     truth.observer.sealRequestMillis)
                 .isEmpty())
         && truth.log.listSweeps().get(database.clusterIndex).failure() != null;
@@ -357,7 +357,7 @@ record ExpectedFindings(RunTruth truth) {
                     .getSamples(node)
                     .ready()
                     .containsAll(
-                        truth.observer.workloadEndMillis - RunTruth.DETECTION_MILLIS,
+                        truth.observer.workloadEndMillis - ReferenceModel.DETECTION_MILLIS,
                         truth.observer.workloadEndMillis));
     boolean isCutShort =
         (canLag || isDiverged(node) || wasSeenToLag(node))
@@ -470,7 +470,7 @@ record ExpectedFindings(RunTruth truth) {
             // An agent confirms the heal of an inherited intent only once it has logged that.
             || (truth.log.getCoordinatorStarts().size() > 1
                 && truth.hasFailure(
-                    truth.endMillis - RunTruth.DETECTION_MILLIS,
+                    truth.endMillis - ReferenceModel.DETECTION_MILLIS,
                     truth.endMillis,
                     failure -> failure.kind() == FailureKind.FULL_DISK && failure.isLong()))
             || truth.hasFailure(
@@ -524,7 +524,7 @@ record ExpectedFindings(RunTruth truth) {
       startMillis += SimulatedFleet.TICK_MILLIS;
     }
     long timeoutMillis = truth.run.configuration.timeouts().recovery().toMillis();
-    long deadlineMillis = startMillis + timeoutMillis - RunTruth.DETECTION_MILLIS;
+    long deadlineMillis = startMillis + timeoutMillis - ReferenceModel.DETECTION_MILLIS;
     return deadlineMillis <= truth.endMillis
         && !ready.containsAny(startMillis + SimulatedFleet.TICK_MILLIS, deadlineMillis);
   }
@@ -536,7 +536,7 @@ record ExpectedFindings(RunTruth truth) {
             .ready()
             .measureLongestMillis(
                 truth.run.getStartMillis(RunPhase.RUNNING), truth.endMillis, false)
-        >= truth.run.configuration.timeouts().recovery().toMillis() - RunTruth.DETECTION_MILLIS;
+        >= truth.run.configuration.timeouts().recovery().toMillis() - ReferenceModel.DETECTION_MILLIS;
   }
 
   /** Returns, for each enabled check, whether it must fail. */
@@ -622,7 +622,7 @@ record ExpectedFindings(RunTruth truth) {
                     > database.nodeCount)
         .forEach(millis -> unready.addSample(millis, true));
     return unready.measureLongestMillis(startMillis, truth.endMillis, true)
-        >= truth.run.configuration.timeouts().recovery().toMillis() - RunTruth.DETECTION_MILLIS;
+        >= truth.run.configuration.timeouts().recovery().toMillis() - ReferenceModel.DETECTION_MILLIS;
   }
 
   /**
@@ -630,12 +630,12 @@ record ExpectedFindings(RunTruth truth) {
    * fault reports.
    */
   private boolean endsWithFailedStarts(SimulatedDatabase database) {
-    long startMillis = truth.observer.observationEndMillis - 3 * RunTruth.DETECTION_MILLIS;
+    long startMillis = truth.observer.observationEndMillis - 3 * ReferenceModel.DETECTION_MILLIS;
     Node node = truth.getDefectiveNode(database);
     boolean wasReady =
         truth.log.getNodeTimeline().hasBeenUp(node.name())
             || truth.getSamples(node).ready().measureLongestMillis(0, truth.endMillis, true)
-                >= RunTruth.DETECTION_MILLIS;
+                >= ReferenceModel.DETECTION_MILLIS;
     return wasReady
         && database.getDefectMillis() < startMillis
         && !truth.mayBeExempt(node)
@@ -652,10 +652,10 @@ record ExpectedFindings(RunTruth truth) {
 
   /** Returns whether the machine's agent could report what happened at {@code defectMillis}. */
   private Certainty isReported(SimulatedMachine machine, long defectMillis) {
-    long reportMillis = defectMillis + RunTruth.DETECTION_MILLIS;
+    long reportMillis = defectMillis + ReferenceModel.DETECTION_MILLIS;
     boolean isReportedAtOnce =
         !truth.hasFailure(
-            defectMillis - RunTruth.DETECTION_MILLIS,
+            defectMillis - ReferenceModel.DETECTION_MILLIS,
             reportMillis,
             failure -> failure.victim() != Victim.WORKER && failure.victim() != Victim.CHECKER);
     // The agent's journal keeps the event, until the agent reports it or loses its disk or power.
@@ -666,7 +666,7 @@ record ExpectedFindings(RunTruth truth) {
                 .observer
                 .getSamples(machine)
                 .agentAway()
-                .containsAny(observedMillis - RunTruth.DETECTION_MILLIS, observedMillis)
+                .containsAny(observedMillis - ReferenceModel.DETECTION_MILLIS, observedMillis)
             && !truth.hasFailure(
                 defectMillis,
                 observedMillis,

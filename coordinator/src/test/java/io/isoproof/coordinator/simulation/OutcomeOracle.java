@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Compares the outcomes of a finished run with what really happened in it. */
-record OutcomeOracle(SimulatedRun run, RunTruth truth) {
+record OutcomeOracle(SimulatedRun run, ReferenceModel truth) {
   /** Returns whether the truth permitted only one outcome. */
   boolean checkOutcomes() {
     List<RunOutcome.Kind> kinds = run.outcomes.stream().map(RunOutcome::kind).toList();

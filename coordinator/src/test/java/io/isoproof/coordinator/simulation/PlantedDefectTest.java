@@ -115,7 +115,7 @@ class PlantedDefectTest {
               crashCoordinator();
             });
         run.awaitEnd();
-        new OutcomeOracle(run, new RunTruth(run, injector, false)).checkOutcomes();
+        new OutcomeOracle(run, new ReferenceModel(run, injector, false)).checkOutcomes();
         return "";
       } catch (AssertionError e) {
         return e.toString();
@@ -141,7 +141,7 @@ class PlantedDefectTest {
         injector.repairAll();
         run.awaitEnd();
         boolean healed = run.healRun();
-        new OutcomeOracle(run, new RunTruth(run, injector, healed)).checkOutcomes();
+        new OutcomeOracle(run, new ReferenceModel(run, injector, healed)).checkOutcomes();
         return "";
       } catch (AssertionError e) {
         return e.toString();

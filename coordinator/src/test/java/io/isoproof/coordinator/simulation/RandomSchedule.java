@@ -136,7 +136,7 @@ final class RandomSchedule implements AutoCloseable {
     }
     boolean healed = run.healRun();
     run.observer.stopSampling();
-    RunTruth truth = new RunTruth(run, injector, healed);
+    ReferenceModel truth = new ReferenceModel(run, injector, healed);
     boolean isExact = new OutcomeOracle(run, truth).checkOutcomes();
     if (new ExpectedCoverage(truth).listExcusedSkips().size()
         < truth.log.getSkippedFaults().size()) {

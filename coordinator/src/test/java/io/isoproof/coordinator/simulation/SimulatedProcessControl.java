@@ -263,7 +263,7 @@ final class SimulatedProcessControl implements ProcessControl {
   }
 
   @Override
-  public boolean hasDiedWithMachine() {
+  public boolean wasTerminatedByReboot() {
     return process.lostPower;
   }
 

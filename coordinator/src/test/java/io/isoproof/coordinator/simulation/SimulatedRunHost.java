@@ -227,8 +227,8 @@ final class SimulatedRunHost implements RunHost, UndoLog, NetworkFaults {
   }
 
   @Override
-  public void releaseRun(boolean hasLeftovers) {
-    storedRun = hasLeftovers ? new AgentHost.StoredRun(assignment.runId(), true) : null;
+  public void releaseRun(boolean needsCleanup) {
+    storedRun = needsCleanup ? new AgentHost.StoredRun(assignment.runId(), true) : null;
   }
 
   @Override

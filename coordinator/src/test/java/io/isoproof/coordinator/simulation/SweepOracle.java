@@ -2,7 +2,7 @@ package io.isoproof.coordinator.simulation;
 
 import static io.isoproof.coordinator.simulation.Invariants.require;
 
-import io.isoproof.coordinator.simulation.RunTruth.Node;
+import io.isoproof.coordinator.simulation.ReferenceModel.Node;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.FaultRecord;
 import io.isoproof.run.outcome.ClusterOutcome;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Compares the logged sweep and the outcome of one cluster with what was really read there. */
-record SweepOracle(RunTruth truth, SimulatedDatabase database, ClusterOutcome outcome) {
+record SweepOracle(ReferenceModel truth, SimulatedDatabase database, ClusterOutcome outcome) {
   void checkCluster() {
     ExpectedFindings expected = new ExpectedFindings(truth);
     RunOutcome.Kind kind = outcome.decideKind();

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /** Checks that no phase of a finished run waited for a lost machine or for another cluster. */
-record TimingOracle(SimulatedRun run, RunTruth truth) {
+record TimingOracle(SimulatedRun run, ReferenceModel truth) {
   private static final long START_MILLIS = 11_000;
 
   /** From the end of the workload to a cluster's result, with a short lag. */
@@ -201,7 +201,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
       long endMillis,
       long limitMillis,
       List<SimulatedDatabase> clusters) {
-    long detectionMillis = truth.agentTimeoutMillis + RunTruth.DETECTION_MILLIS;
+    long detectionMillis = truth.agentTimeoutMillis + ReferenceModel.DETECTION_MILLIS;
     long delayMillis =
         detectionMillis
             * truth.schedule.stream()
@@ -288,7 +288,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
     if (!hidesReplaceableAgent(failure)) {
       return false;
     }
-    List<RunTruth.Node> nodes =
+    List<ReferenceModel.Node> nodes =
         clusters.stream()
             .flatMap(truth::streamNodes)
             .filter(node -> failure.hidesAgent(node.machine()))
@@ -319,7 +319,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
   }
 
   /** Without a pinned read, a node must be ready, which its agent has to confirm once. */
-  private boolean canCheckWithoutAgent(RunTruth.Node node, long timeMillis) {
+  private boolean canCheckWithoutAgent(ReferenceModel.Node node, long timeMillis) {
     long elapsedMillis = timeMillis - run.getStartMillis(RunPhase.RUNNING);
     return (node.database().pinsReads && !node.database().isUnreadable(node.index()))
         || truth.log.getNodeTimeline().listIntervals(node.name()).stream()
@@ -362,7 +362,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                                 truth.getEndMillis(other),
                                 other.startMillis()
                                     + (truth.disturbsCoordinator(other) ? TAKEOVER_MILLIS : 0))
-                            + RunTruth.DETECTION_MILLIS);
+                            + ReferenceModel.DETECTION_MILLIS);
   }
 
   /** Returns whether {@code failure} takes one coordinator's machine, and the other must go on. */
@@ -424,7 +424,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
                 database ->
                     truth
                         .streamNodes(database)
-                        .map(RunTruth.Node::machine)
+                        .map(ReferenceModel.Node::machine)
                         .toList()
                         .containsAll(List.of(first, second)));
   }
@@ -440,7 +440,7 @@ record TimingOracle(SimulatedRun run, RunTruth truth) {
    */
   private boolean overlapsOtherRecorderFailure(InjectedFailure failure) {
     return truth.hasFailure(
-        failure.startMillis() - RunTruth.DETECTION_MILLIS,
+        failure.startMillis() - ReferenceModel.DETECTION_MILLIS,
         truth.getEndMillis(failure),
         other ->
             !other.equals(failure)

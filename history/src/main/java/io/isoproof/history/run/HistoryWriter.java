@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  */
 public final class HistoryWriter implements AutoCloseable {
 
-  /** A segment ends when the sum of its batches' {@link #weighBatch} exceeds this. */
+  /** A segment ends when the sum of its batches' {@link #estimateBatchBytes} exceeds this. */
   private static final int MAX_SEGMENT_WEIGHT = 8 << 20;
 
   /** Only the executor's threads use these, and they end with the writer. */
@@ -160,7 +160,7 @@ public final class HistoryWriter implements AutoCloseable {
   }
 
   /** One transaction does not pack, so its payload counts in place of its unpacked size. */
-  private static long weighBatch(Batch batch) {
+  private static long estimateBatchBytes(Batch batch) {
     return Math.max(batch.payload().length, batch.getWeight() - batch.payload().length);
   }
 
@@ -194,7 +194,7 @@ public final class HistoryWriter implements AutoCloseable {
           long weight = 0;
           for (int index = 0; index < batchCount; index++) {
             batches.add(rows.next());
-            weight += weighBatch(batches.getLast());
+            weight += estimateBatchBytes(batches.getLast());
             if (weight > MAX_SEGMENT_WEIGHT) {
               writeSegment(firstFileNumber + index, batches);
               batches.clear();
@@ -208,7 +208,7 @@ public final class HistoryWriter implements AutoCloseable {
 
   private void bufferBatch(Batch batch) {
     bufferedBatches.add(batch);
-    bufferedWeight += weighBatch(batch);
+    bufferedWeight += estimateBatchBytes(batch);
     if (bufferedWeight > MAX_SEGMENT_WEIGHT) {
       flushBuffer();
     }

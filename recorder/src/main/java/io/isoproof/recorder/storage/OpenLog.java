@@ -40,7 +40,7 @@ final class OpenLog {
     }
     LogFormat.putRecord(unwritten, batch);
     byteCount += recordLength;
-    long recordWeight = LogFormat.HEADER_BYTES + weighPayload(batch);
+    long recordWeight = LogFormat.HEADER_BYTES + estimatePayloadBytes(batch);
     weight += recordWeight;
     ranges.add(batch);
     batches.add(batch);
@@ -63,7 +63,7 @@ final class OpenLog {
     return weight;
   }
 
-  private static long weighPayload(Batch batch) {
+  private static long estimatePayloadBytes(Batch batch) {
     try {
       return batch.getWeight();
     } catch (HistoryFormatException _) {

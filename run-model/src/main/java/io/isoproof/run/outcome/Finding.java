@@ -46,7 +46,7 @@ public record Finding(
 
   /** Returns the lowest nonzero exit code's outcome, or valid without {@code findings}. */
   static RunOutcome.Kind decideKind(List<Finding> findings) {
-    return RunOutcome.Kind.selectDecisive(findings.stream().map(Finding::getOutcome));
+    return RunOutcome.Kind.selectHighestPrecedence(findings.stream().map(Finding::getOutcome));
   }
 
   /** Returns the texts, those of the deciding findings first. */

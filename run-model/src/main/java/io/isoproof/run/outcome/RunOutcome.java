@@ -58,7 +58,7 @@ public record RunOutcome(
     }
 
     /** Returns the first of {@code kinds} in {@link #PRECEDENCE}, or else valid. */
-    public static Kind selectDecisive(Stream<Kind> kinds) {
+    public static Kind selectHighestPrecedence(Stream<Kind> kinds) {
       return kinds.min(PRECEDENCE).orElse(VALID);
     }
 

@@ -15,20 +15,20 @@ import org.junit.jupiter.api.Test;
 class InheritedFaultDurationTest {
   @Test
   void faultThatHealEndsExcusesNoTimeAfterTheWorkload() {
-    assertThat(measureExcusedMillis(RunPhase.HEALING, 25_000, 25_000)).isEqualTo(4_000);
+    assertThat(measureExcludedMillis(RunPhase.HEALING, 25_000, 25_000)).isEqualTo(4_000);
   }
 
   @Test
   void faultThatATakeoverProlongsIsExcusedUntilItsHeal() {
-    assertThat(measureExcusedMillis(RunPhase.RUNNING, 39_000, 60_000)).isEqualTo(18_000);
+    assertThat(measureExcludedMillis(RunPhase.RUNNING, 39_000, 60_000)).isEqualTo(18_000);
   }
 
   @Test
   void faultThatATakeoverProlongsExcusesNoTimeAfterItsLease() {
-    assertThat(measureExcusedMillis(RunPhase.RUNNING, 55_000, 60_000)).isEqualTo(20_000);
+    assertThat(measureExcludedMillis(RunPhase.RUNNING, 55_000, 60_000)).isEqualTo(20_000);
   }
 
-  private static long measureExcusedMillis(RunPhase phase, long healMillis, long workloadMillis) {
+  private static long measureExcludedMillis(RunPhase phase, long healMillis, long workloadMillis) {
     LoggedRun run = new LoggedRun("faults.schedule=[{at: 21s, duration: 10s, kind: partition}]");
     run.isSkipped = _ -> true; // Omits the default record, which has a heal.
     CoordinatorStarted start = run.createLog().findRunStart().orElseThrow();

@@ -204,7 +204,7 @@ class AgentRecoveryTest {
       agent.startAgent();
       agent.rejoinRun(1);
       assertThat(agent.getProcess("r1").pid()).isEqualTo(recorderPid);
-      ProcessTree recorder = ProcessTree.identify(recorderPid, "");
+      ProcessTree recorder = ProcessTree.identifyTree(recorderPid, "");
       assertThat(recorder.isRootAlive()).isTrue();
 
       agent.killAgent();

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Tells one recorder's lasting lack of disk space from a temporary one, which another program may
  * cause. Owned by the event loop.
  */
-final class SpaceShortage {
+final class LowDiskSpace {
   /** Under low space, the workload may store 1 byte for this many that remain for the sweep. */
   private static final int RESERVE_RATIO = 8;
 
@@ -30,7 +30,7 @@ final class SpaceShortage {
    * @param maxBytes the test's limit for the recorder's directory, at which waiting cannot help
    * @param timeout how long the disk may be full
    */
-  SpaceShortage(long maxBytes, Duration timeout) {
+  LowDiskSpace(long maxBytes, Duration timeout) {
     this.maxBytes = maxBytes;
     timeoutMillis = timeout.toMillis();
   }

@@ -6,8 +6,8 @@ import io.isoproof.recorder.RecorderStatus;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class SpaceShortageTest {
-  private final SpaceShortage shortage = new SpaceShortage(10_000, Duration.ofSeconds(20));
+class LowDiskSpaceTest {
+  private final LowDiskSpace shortage = new LowDiskSpace(10_000, Duration.ofSeconds(20));
 
   private void addStatus(long second, long usedBytes, long freeBytes) {
     shortage.addStatus(

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** What happened to the machines and nodes of a finished run, whatever the harness says. */
-final class RunTruth {
+final class ReferenceModel {
   /** The harness notices a failure or a repair within this time after any timeout. */
   static final long DETECTION_MILLIS = 5_000;
 
@@ -45,7 +45,7 @@ final class RunTruth {
   final long endMillis;
   private final FailureInjector injector;
 
-  RunTruth(SimulatedRun run, FailureInjector injector, boolean healed) {
+  ReferenceModel(SimulatedRun run, FailureInjector injector, boolean healed) {
     this.run = run;
     this.injector = injector;
     this.healed = healed;
