@@ -9,17 +9,30 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Outside this repository, pass -Disoproof.api=ISOPROOF_DIRECTORY/lib/isoproof-api-0.1.0.jar. -->
-    <isoproof.api>${project.basedir}/../../../api/target/isoproof-api.jar</isoproof.api>
+    <!-- In a copy elsewhere, pass -Disoproof.home=DIRECTORY: the unpacked archive, or a checkout. -->
+    <isoproof.home>${project.basedir}/../../..</isoproof.home>
   </properties>
+
+  <repositories>
+    <repository>
+      <id>isoproof-archive</id>
+      <url>file://${isoproof.home}/maven</url>
+    </repository>
+    <repository>
+      <id>isoproof-checkout</id>
+      <url>file://${isoproof.home}/api/target/maven</url>
+      <releases>
+        <checksumPolicy>ignore</checksumPolicy>
+      </releases>
+    </repository>
+  </repositories>
 
   <dependencies>
     <dependency>
       <groupId>io.isoproof</groupId>
       <artifactId>isoproof-api</artifactId>
       <version>0.1.0</version>
-      <scope>system</scope>
-      <systemPath>${isoproof.api}</systemPath>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>redis.clients</groupId>

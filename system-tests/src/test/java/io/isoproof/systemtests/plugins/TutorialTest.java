@@ -36,7 +36,7 @@ class TutorialTest {
             IsoproofProcess.HOME + "/bin/mvn",
             "--quiet",
             "--file=" + tutorialCopy.resolve("java/pom.xml"),
-            "-Disoproof.api=" + IsoproofProcess.HOME.resolve("api/target/isoproof-api.jar"),
+            "-Disoproof.home=" + IsoproofProcess.HOME,
             "package"),
         0);
   }
