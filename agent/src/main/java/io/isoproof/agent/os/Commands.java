@@ -63,20 +63,25 @@ public final class Commands {
     return runCommand(new ProcessBuilder(command), input);
   }
 
-  /** Runs {@code builder}. Errors omit the arguments, because those may contain secrets. */
   public static String runCommand(ProcessBuilder builder, String input) throws IOException {
+    return runCommand(builder, input, TIMEOUT);
+  }
+
+  /** Runs {@code builder}. Errors omit the arguments, because those may contain secrets. */
+  public static String runCommand(ProcessBuilder builder, String input, Duration timeout)
+      throws IOException {
     String program = builder.command().getFirst();
     Process process = builder.redirectErrorStream(true).start();
     FutureTask<String> exchange = new FutureTask<>(() -> exchangeText(process, input));
     Thread.ofPlatform().daemon().start(exchange);
     try {
-      String output = exchange.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      String output = exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       if (process.exitValue() != 0) {
         throw new IOException(program + " exited with code " + process.exitValue() + ": " + output);
       }
       return output;
     } catch (TimeoutException e) {
-      throw new IOException(program + " did not finish within " + TIMEOUT.toSeconds() + " s", e);
+      throw new IOException(program + " did not finish within " + timeout.toSeconds() + " s", e);
     } catch (ExecutionException e) {
       throw new IOException("Cannot read the output of " + program, e);
     } catch (InterruptedException e) {

@@ -31,7 +31,7 @@ record ProcessIdCommand(
         () -> {
           output.setLength(0);
           try {
-            output.append(Commands.runCommand(builder, ""));
+            output.append(Commands.runCommand(builder, "", TIMEOUT));
           } catch (IOException e) {
             output.append(e.getMessage());
           }

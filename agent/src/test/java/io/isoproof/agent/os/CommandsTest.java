@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,13 @@ class CommandsTest {
     Commands.sendJsonLine(process, List.of("unread"));
 
     assertThatCode(() -> Commands.closeInput(process)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void hangingCommandEndsAtTheGivenTimeout() {
+    assertThatThrownBy(
+            () -> Commands.runCommand(new ProcessBuilder("sleep", "600"), "", Duration.ofSeconds(1)))
+        .hasMessage("sleep did not finish within 1 s");
   }
 
   @Test

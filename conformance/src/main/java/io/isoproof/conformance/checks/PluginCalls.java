@@ -67,13 +67,23 @@ public record PluginCalls(
         });
   }
 
+  /** Waits in short steps, so that a stall of this JVM uses up only one of them. */
+  private static boolean awaitInterruptedThread(Thread thread) throws InterruptedException {
+    for (long step = 0; step < INTERRUPT_TIMEOUT.dividedBy(RETRY_INTERVAL); step++) {
+      if (thread.join(RETRY_INTERVAL)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static <T> T callWithTimeout(Duration timeout, Callable<T> call) throws Exception {
     FutureTask<T> task = new FutureTask<>(call);
     Thread thread = Thread.startVirtualThread(task);
     try {
       if (!thread.join(timeout)) {
         thread.interrupt();
-        if (!thread.join(INTERRUPT_TIMEOUT)) {
+        if (!awaitInterruptedThread(thread)) {
           throw new BlockedCallException(timeout);
         }
       }

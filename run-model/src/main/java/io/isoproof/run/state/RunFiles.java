@@ -3,6 +3,7 @@ package io.isoproof.run.state;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.core.storage.RunDirectory;
 import io.isoproof.history.storage.RunLayout;
 import io.isoproof.run.config.ConfigurationException;
@@ -166,7 +167,7 @@ public record RunFiles(Path directory) {
   }
 
   public RunManifest readManifest() throws IOException {
-    return Json.MAPPER.readValue(directory.resolve(MANIFEST_FILE).toFile(), RunManifest.class);
+    return DurableFiles.readJson(directory.resolve(MANIFEST_FILE), RunManifest.class);
   }
 
   public void writeManifest(RunManifest manifest) throws IOException {

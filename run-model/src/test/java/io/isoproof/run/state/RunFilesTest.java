@@ -1,6 +1,7 @@
 package io.isoproof.run.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.isoproof.run.config.FakePlugin;
 import io.isoproof.run.config.LocalSettings;
@@ -31,6 +32,14 @@ class RunFilesTest {
             placement,
             false));
     return files;
+  }
+
+  @Test
+  void errorOfADamagedManifestNamesItsFile() throws IOException {
+    RunFiles run = createRun("1", null);
+    Path file = Files.writeString(run.directory().resolve("run.json"), "{\"runId\": ");
+
+    assertThatThrownBy(run::readManifest).hasMessageStartingWith("Cannot read " + file);
   }
 
   @Test
