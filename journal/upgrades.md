@@ -24,3 +24,24 @@ On 17 cores of a shared machine at a load near 100, one seed each, from MongoDB 
 | One shard of 3, a config server and 2 routers, 75 s | Exit 0 |
 
 PostgreSQL and MariaDB have been run only with two names for one installation.
+
+## Crashes of the agent and the coordinator
+
+**Problem.** The system test kills both during the second step. It failed in two ways under load: a node logged the starts 7.0, 8.0 and 8.0, and the wait for coverage timed out.
+
+The first failure was reproduced in 2 of 4 runs with MongoDB, with the kill 0.3 s and 1 s after the step's confirmation. The second was reproduced only in the simulator, where it has several causes, and the failed run's log did not show which one it had. `UpgradeScenarioTest` kills the agent at each of a step's ten side effects. Of its 94 cases, 38 failed before these changes.
+
+| Cause | Rejected, on paper | Chosen |
+|---|---|---|
+| A heal kept the record in state `DOWN` for 200 ms after the launch. A restarted agent took the new server for the rest of an interrupted crash, and killed it. This hit every kind that stops a node | A further flag in the record | The launch's record has state `RUNNING`, and an early exit reverts that |
+| The agent died between the launch and its record, so its successor killed the server as unrecorded | A gate that delays the command until the record is written: a death just before the gate opens would look like a failed start | The monitor's file names the main process only after the record's write. Without that name, the launch is adopted, as a service's already was |
+| The request died with the agent, or the agent or the log was slow for the step's 2 s | A new fault ID for each attempt, which the schedule does not have | A step does not end before its agent answers, and the request is repeated |
+| The agent died between its intent and the stop | A stop inside the undo, which also runs after a failed application | The restarted agent applies the step before it undoes it |
+| Both died before the effect was logged | Inferring it from the node's version, whose report can follow the heal | The agent's logged resolution confirms the effect |
+| Coverage looked for load at a step's planned time, although a step waits for the previous one | | It uses the logged start |
+
+A fault that may stop a node now also waits for the reply to a started step on that node, so the step's stop stays clean.
+
+**The test was also wrong.** Its helper waits for one effective fault more than a verdict needs, because a further fault can become due before a stop. With three faults, that means all three under load. But the workers die with the agent in the second step, and lose up to a second of their counts. The test now waits only for committing windows. It still requires exit code 0, and now also an effect of each step.
+
+**Still open.** A step whose machine reboots before the stop, or is lost, has no effect. The results show the node's old version.
