@@ -115,7 +115,7 @@ final class OpenFault {
     healStartMillis = effects.getClockMillis() + computeDurationMillis(durationMillis);
     awaitsStepReply = isUpgradeStep();
     onIntentDurable = () -> requestApplication(computeDurationMillis(durationMillis));
-    if (intentDurable) {
+    if (isIntentDurable()) {
       onIntentDurable.run();
     }
   }
@@ -139,6 +139,11 @@ final class OpenFault {
         : Math.min(
             scheduledDurationMillis,
             Math.max(remainingMillis, FaultLog.MAX_TOLERATED_LATENESS_MILLIS));
+  }
+
+  /** It is a method so that a mutation test can force its result. */
+  private boolean isIntentDurable() {
+    return intentDurable;
   }
 
   private void requestApplication(long durationMillis) {
