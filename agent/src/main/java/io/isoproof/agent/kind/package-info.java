@@ -106,6 +106,10 @@
  * the upgrade. {@code target} is {@code all} or a list of nodes in order. A node whose fault has no
  * effect may keep its old version: {@code versions} of each cluster in {@code results.json} has
  * those with which each node became ready or exited.
+ *
+ * <p>A step also waits for its agent, and its request is repeated until that answers or its machine
+ * is lost. An agent that restarts during a step completes it. Until the step has stopped its node,
+ * another fault that may stop that node waits.
  */
 @NullMarked
 package io.isoproof.agent.kind;

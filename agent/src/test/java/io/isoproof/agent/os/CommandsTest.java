@@ -31,7 +31,8 @@ class CommandsTest {
   @Test
   void hangingCommandEndsAtTheGivenTimeout() {
     assertThatThrownBy(
-            () -> Commands.runCommand(new ProcessBuilder("sleep", "600"), "", Duration.ofSeconds(1)))
+            () ->
+                Commands.runCommand(new ProcessBuilder("sleep", "600"), "", Duration.ofSeconds(1)))
         .hasMessage("sleep did not finish within 1 s");
   }
 

@@ -211,7 +211,8 @@ final class Standby {
     }
     long startMillis = loop.getClockMillis();
     long endMillis = startMillis + SILENCE_TIMEOUT.plusSeconds(getPosition()).toMillis();
-    responseDeadlineMillis = Math.min(responseDeadlineMillis, Math.max(endMillis, workloadEndMillis));
+    responseDeadlineMillis =
+        Math.min(responseDeadlineMillis, Math.max(endMillis, workloadEndMillis));
     try {
       return loop.awaitResult(
           reply,

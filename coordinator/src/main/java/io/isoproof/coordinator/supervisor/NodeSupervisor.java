@@ -150,7 +150,9 @@ public final class NodeSupervisor {
         .loop()
         .runUntil(
             () ->
-                nodesByName.values().stream().filter(ManagedNode::isRestarting).allMatch(hasTimedOut),
+                nodesByName.values().stream()
+                    .filter(ManagedNode::isRestarting)
+                    .allMatch(hasTimedOut),
             timeout.multipliedBy(2));
     for (ManagedNode node : nodesByName.values()) {
       if (findRestartMillis(node.name).isPresent()

@@ -177,7 +177,8 @@ final class RecorderReplacer {
   void replaceFailedRecorders(List<RecorderStatus> statuses) {
     temporaryPlacementsSuspended =
         isMajority(
-            statuses, status -> RecorderSupervisor.isActive(status) && !isTemporaryPlacement(status.index()));
+            statuses,
+            status -> RecorderSupervisor.isActive(status) && !isTemporaryPlacement(status.index()));
     watchdog.processStatuses(statuses);
     long nowMillis = context.loop().getRunningMillis();
     if (isMajority(statuses, RecorderSupervisor::isActive)) {
@@ -361,7 +362,9 @@ final class RecorderReplacer {
     Location failed = getLocations().get(index);
     boolean allowsTemporaryPlacement =
         firstStart
-            && isMajority(statuses, status -> status.index() != index && !isTemporaryPlacement(status.index()));
+            && isMajority(
+                statuses,
+                status -> status.index() != index && !isTemporaryPlacement(status.index()));
     long storedBytes = statuses.stream().mapToLong(RecorderStatus::usedBytes).max().orElse(0);
     Optional<AgentDescription> spare = findSpare(failed, storedBytes, allowsTemporaryPlacement);
     if (spare.isPresent() && failed.placementEpoch() < CrashVector.MAX_PLACEMENT_EPOCH) {

@@ -68,8 +68,7 @@ public final class RecorderSupervisor {
     List<Placement.Location> locations = context.getPlacement().recorders();
     lastActiveMillis = locations.stream().mapToLong(_ -> lastMajorityMillis).toArray();
     long maxBytes = context.getConfiguration().recording().maxBytes();
-    shortages =
-        locations.stream().map(_ -> new LowDiskSpace(maxBytes, FULL_DISK_TIMEOUT)).toList();
+    shortages = locations.stream().map(_ -> new LowDiskSpace(maxBytes, FULL_DISK_TIMEOUT)).toList();
     statuses =
         IntStream.range(0, locations.size()).mapToObj(RecorderStatus::createUnreachable).toList();
     IntStream.range(0, locations.size())

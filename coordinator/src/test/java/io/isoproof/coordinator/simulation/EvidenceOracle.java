@@ -335,7 +335,8 @@ record EvidenceOracle(SimulatedRun run, ReferenceModel truth) {
                 truth.streamNodes(database).map(Node::machine),
                 run.fleet.machines.stream().filter(machine -> machine.roles.contains(Role.WORKER)))
             .map(machine -> truth.observer.getSamples(machine).agentAway())
-            .anyMatch(away -> away.containsAny(dueMillis - ReferenceModel.DETECTION_MILLIS, dueMillis));
+            .anyMatch(
+                away -> away.containsAny(dueMillis - ReferenceModel.DETECTION_MILLIS, dueMillis));
   }
 
   /** Returns whether the harness must have found {@code machine} lost at {@code timeMillis}. */
@@ -465,7 +466,9 @@ record EvidenceOracle(SimulatedRun run, ReferenceModel truth) {
                 !other.skippable()
                     && roles.contains(other.specification().role())
                     && other.startMillis() <= latestStartMillis
-                    && other.startMillis() + other.durationMillis() + ReferenceModel.DETECTION_MILLIS
+                    && other.startMillis()
+                            + other.durationMillis()
+                            + ReferenceModel.DETECTION_MILLIS
                         >= fault.startMillis());
   }
 

@@ -239,7 +239,8 @@ record ExpectedFindings(ReferenceModel truth) {
                             .observer
                             .getSamples(machine)
                             .unreachable()
-                            .containsAny(sweptMillis - ReferenceModel.DETECTION_MILLIS, sweptMillis));
+                            .containsAny(
+                                sweptMillis - ReferenceModel.DETECTION_MILLIS, sweptMillis));
   }
 
   /** Only a run without a proof is left to a heal, which would repeat the sweep. */
@@ -536,7 +537,8 @@ record ExpectedFindings(ReferenceModel truth) {
             .ready()
             .measureLongestMillis(
                 truth.run.getStartMillis(RunPhase.RUNNING), truth.endMillis, false)
-        >= truth.run.configuration.timeouts().recovery().toMillis() - ReferenceModel.DETECTION_MILLIS;
+        >= truth.run.configuration.timeouts().recovery().toMillis()
+            - ReferenceModel.DETECTION_MILLIS;
   }
 
   /** Returns, for each enabled check, whether it must fail. */
@@ -622,7 +624,8 @@ record ExpectedFindings(ReferenceModel truth) {
                     > database.nodeCount)
         .forEach(millis -> unready.addSample(millis, true));
     return unready.measureLongestMillis(startMillis, truth.endMillis, true)
-        >= truth.run.configuration.timeouts().recovery().toMillis() - ReferenceModel.DETECTION_MILLIS;
+        >= truth.run.configuration.timeouts().recovery().toMillis()
+            - ReferenceModel.DETECTION_MILLIS;
   }
 
   /**

@@ -161,7 +161,8 @@ class NodeScenarioTest {
       assertThat(sealedRun.readLog().getNodeTimeline().getState("n3"))
           .isEqualTo(NodeState.UNOBSERVED);
       assertThat(sealedRun.findOutcome().map(RunOutcome::kind)).contains(RunOutcome.Kind.UNKNOWN);
-      assertThat(new ExpectedFindings(new ReferenceModel(sealedRun, failures, false)).lacksEvidence())
+      assertThat(
+              new ExpectedFindings(new ReferenceModel(sealedRun, failures, false)).lacksEvidence())
           .isNotEqualTo(Certainty.NO);
     }
   }
