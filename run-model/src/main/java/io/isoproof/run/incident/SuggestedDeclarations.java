@@ -2,6 +2,7 @@ package io.isoproof.run.incident;
 
 import io.isoproof.checker.CountUnit;
 import io.isoproof.checker.count.AnomalyPattern;
+import io.isoproof.proof.OrderScope;
 import io.isoproof.run.config.KnownAnomaly;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -56,16 +57,12 @@ public final class SuggestedDeclarations {
         clusters.stream()
             .flatMap(cluster -> cluster.getOtherGroups().stream().flatMap(cluster::streamPatterns))
             .toList();
-    List<AnomalyPattern> examples =
-        Stream.concat(
-                clusters.stream()
-                    .flatMap(cluster -> cluster.listResults().stream())
-                    .map(known -> known.declaration().getPattern()),
-                selectWidest(patterns).stream())
-            .distinct()
+    List<AnomalyPattern> declared =
+        clusters.stream()
+            .flatMap(cluster -> cluster.listResults().stream())
+            .map(known -> known.declaration().getPattern())
             .toList();
-    return selectWidest(
-            patterns.stream().distinct().map(each -> widenPattern(each, examples)).toList())
+    return selectPatterns(patterns, declared)
         .stream()
         .map(
             pattern ->
@@ -78,14 +75,25 @@ public final class SuggestedDeclarations {
         .toList();
   }
 
+  /** Returns the patterns to declare beside {@code declared}, which include all {@code found}. */
+  static List<AnomalyPattern> selectPatterns(
+      List<AnomalyPattern> found, List<AnomalyPattern> declared) {
+    List<AnomalyPattern> widest = selectWidest(found);
+    List<AnomalyPattern> examples = Stream.concat(declared.stream(), widest.stream()).toList();
+    return selectWidest(widest.stream().map(each -> widenPattern(each, examples)).toList());
+  }
+
   /**
    * A bug's rare long cycles have the two kinds of its short ones, and others by chance. Declaring
-   * those too would fail the next run that has a cycle without them.
+   * those too would fail the next run that has a cycle without them. A cycle that needs real-time
+   * order has a process edge only by chance.
    */
   private static AnomalyPattern widenPattern(
       AnomalyPattern pattern, List<AnomalyPattern> examples) {
+    boolean isRealtime = pattern.type().getOrderScope() == OrderScope.REALTIME;
     return examples.stream()
         .map(AnomalyPattern::edgeKinds)
+        .filter(kinds -> !(isRealtime && kinds.contains("process")))
         .filter(kinds -> kinds.size() == 2 && pattern.edgeKinds().containsAll(kinds))
         .findFirst()
         .map(kinds -> new AnomalyPattern(pattern.type(), kinds))
