@@ -31,7 +31,9 @@ final class ContextFacts {
                 + " "
                 + describeClusters(clusters, cluster -> cluster.server().getOrDefault(VERSION, "")))
             .strip());
-    facts.put("Options", formatPairs(run.databaseOptions()));
+    Map<String, String> options = new LinkedHashMap<>(run.databaseOptions());
+    options.values().removeIf(String::isEmpty);
+    facts.put("Options", formatPairs(options));
     facts.put(
         "Cluster options", describeClusters(clusters, cluster -> formatPairs(cluster.options())));
     facts.put("Server", describeClusters(clusters, ContextFacts::describeServer));

@@ -79,6 +79,15 @@ public record IncidentRow(
 
   /** Returns the incident in plain text. Each line but the first starts with {@code indent}. */
   String formatText(String indent) {
+    return formatWithoutProof(indent)
+        + incident.proofs().stream()
+            .findFirst()
+            .map(path -> "\n" + indent + "Proof: " + path)
+            .orElse("");
+  }
+
+  /** As {@link #formatText}, for a check that writes no proof files. */
+  String formatWithoutProof(String indent) {
     List<String> lines = new ArrayList<>();
     lines.add(
         (incident.known() ? "Known incident " : "Incident ")
@@ -103,7 +112,6 @@ public record IncidentRow(
                                       Formats.formatCount(other.count())))
                       .toList()));
     }
-    incident.proofs().stream().limit(1).forEach(path -> lines.add("Proof: " + path));
     return String.join("\n" + indent, lines);
   }
 

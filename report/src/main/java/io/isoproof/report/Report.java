@@ -103,7 +103,13 @@ public interface Report {
   /** Returns the total of each forbidden type as a text, by its label. */
   default Map<String, String> describeAnomalyTotals() {
     Map<String, String> facts = new LinkedHashMap<>();
-    listAnomalyTotals().forEach(total -> facts.put("Total " + total.type(), total.formatSummary()));
+    for (AnomalyTotal total : listAnomalyTotals()) {
+      // The search for proofs can stop at a more severe cycle, while counting goes on.
+      boolean hasProof = result().proofs().containsKey(total.type());
+      facts.put(
+          "Total " + total.type(),
+          total.formatSummary() + (hasProof ? "" : "; counted without a proof"));
+    }
     return facts;
   }
 

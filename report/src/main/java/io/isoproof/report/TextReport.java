@@ -41,7 +41,7 @@ public final class TextReport {
             .forEach((label, fact) -> text.lines.add("  " + label + ": " + fact));
       }
     }
-    text.addIncidents(report.listIncidentRows());
+    text.addIncidents(report.listIncidentRows(), outputDirectory != null);
     text.addSuggestions(report.listSuggestedDeclarations());
     report.findLeadingProof().ifPresent(file -> text.addAnomaly(report, file, outputDirectory));
     if (outputDirectory != null) {
@@ -105,12 +105,12 @@ public final class TextReport {
     stuckFaults.forEach(fault -> lines.add("  " + Formats.describeStuckFault(fault)));
   }
 
-  private void addIncidents(List<IncidentRow> rows) {
+  private void addIncidents(List<IncidentRow> rows, boolean hasProofFiles) {
     if (rows.isEmpty()) {
       return;
     }
     lines.add("");
-    rows.stream().limit(MAX_LISTED_INCIDENTS).forEach(row -> lines.add(row.formatText("  ")));
+    rows.stream().limit(MAX_LISTED_INCIDENTS).forEach(row -> lines.add(hasProofFiles ? row.formatText("  ") : row.formatWithoutProof("  ")));
     if (rows.size() > MAX_LISTED_INCIDENTS) {
       lines.add(
           "The report and the JSON output list all " + formatCount(rows.size()) + " incidents.");

@@ -66,6 +66,23 @@ class AnomalyTotalTest {
   }
 
   @Test
+  void totalOfATypeWithoutAProofSaysSo() throws IOException {
+    CheckReport report =
+        new RunFixture()
+            .addTransactions(
+                "[:r 1 [3]] [:append 2 1]",
+                "[:append 2 2] [:append 1 3]",
+                "[:append 1 4] [:r 2 [1]]",
+                "[:r 1 [3 4]] [:r 2 [1 2]]")
+            .writeReport(directory);
+
+    assertThat(TextReport.formatReport(report, directory))
+        .contains("forbidden anomalies: G1c.\n")
+        .containsPattern("Total G1c: at least 1 cycle \\(n.: 1\\)\n")
+        .containsPattern("Total G-single-item: at least 1 cycle .*; counted without a proof\n");
+  }
+
+  @Test
   void gapMakesACountALowerBound() throws IOException {
     CheckReport report =
         new RunFixture().addTransactions(INTERMEDIATE_READ).addGap().writeReport(directory);

@@ -96,6 +96,13 @@ class IncidentReportTest {
   }
 
   @Test
+  void textNamesNoProofFileWithoutAnOutputDirectory() throws IOException {
+    assertThat(TextReport.formatReport(createRun().writeReport(directory), null))
+        .contains("Incident 1: G1a", "From incident 1:\nG1a: ")
+        .doesNotContain("proofs/");
+  }
+
+  @Test
   void faultWithoutAnEffectIsNotNamed() throws IOException {
     CheckReport report =
         new RunFixture()
