@@ -278,7 +278,9 @@ class SweepEvidenceScenarioTest extends SweepScenario {
 
     assertThat(outcome.kind()).isEqualTo(Kind.UNKNOWN);
     assertThat(outcome.result().reason()).contains("has lost an append, but no proof shows it");
-    assertThat(CheckOutcome.summarizeDurability(run.readLog())).isPresent();
+    assertThat(CheckOutcome.summarizeDurability(run.readLog()).orElseThrow().sweepFailure())
+        .contains("confirmed a lost append on key", "even one without that key")
+        .doesNotContain("no proof");
   }
 
   @Test

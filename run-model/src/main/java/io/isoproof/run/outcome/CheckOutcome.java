@@ -33,6 +33,10 @@ public record CheckOutcome(
   static final String MISSING_PROOF_FORMAT =
       "A live checker proved %s during the run, but this check has no proof of it.";
 
+  /** The sweep names only one such key, so an export without that key may have lost appends too. */
+  private static final String EXPORTED_LOSS_FORMAT =
+      "The run's final sweep confirmed a lost append on key %d, so no export of the run can pass, even one without that key. Check the run's directory.";
+
   /**
    * Returns the first outcome that applies: unknown for gaps, invalid, unknown for a run that
    * tested too little, a stuck fault, unhealthy, known anomalies, valid. It depends on the
@@ -216,7 +220,7 @@ public record CheckOutcome(
         .flatMap(
             sweep ->
                 Stream.concat(
-                    Stream.ofNullable(sweep.lostKey()).map(ClusterOutcome::describeUnprovenLoss),
+                    Stream.ofNullable(sweep.lostKey()).map(EXPORTED_LOSS_FORMAT::formatted),
                     Stream.ofNullable(sweep.failure()).map(ClusterOutcome::describeSweepFailure)))
         .findFirst()
         .or(() -> findMissingSeal(log))

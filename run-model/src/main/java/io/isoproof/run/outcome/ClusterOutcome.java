@@ -148,7 +148,7 @@ public record ClusterOutcome(
         .map(key -> FindingKind.UNPROVEN_ANOMALY.createFinding(describeUnprovenLoss(key)));
   }
 
-  static String describeUnprovenLoss(long key) {
+  private static String describeUnprovenLoss(long key) {
     return "The final sweep confirmed that key %d has lost an append, but no proof shows it."
         .formatted(key);
   }

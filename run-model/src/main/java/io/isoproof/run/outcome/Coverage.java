@@ -246,6 +246,7 @@ public record Coverage(
             plannedFaultCount,
             skippedFaultCount == 0
                 ? ""
-                : ", and " + skippedFaultCount + " more were skipped during a recovery");
+                : ", and %d more %s skipped during a recovery"
+                    .formatted(skippedFaultCount, skippedFaultCount == 1 ? "was" : "were"));
   }
 }

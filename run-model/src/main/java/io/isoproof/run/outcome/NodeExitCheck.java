@@ -7,8 +7,12 @@ import io.isoproof.run.log.NodeChanged;
 import io.isoproof.run.log.NodeTimeline;
 import io.isoproof.run.log.RunLog;
 import io.isoproof.run.outcome.HealthCheck.Status;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +32,9 @@ final class NodeExitCheck {
   private static final String DECLARATION_HINT =
       ". If a correct node exits like this, declare it with normal-exit-codes or"
           + " normal-exit-pattern of the plugin external, or with isNormalExit in a Java plugin";
+
+  /** Starts the last part of the reason of an exit. */
+  private static final Pattern QUOTED_OUTPUT = Pattern.compile("; logs/\\S+ ends with: ");
 
   private NodeExitCheck() {}
 
@@ -59,14 +66,15 @@ final class NodeExitCheck {
         evidence.addNodeText(Status.NOT_CHECKED, node, UnconfirmedRecovery.REASON);
       }
     }
+    Set<String> quotedNodes = new HashSet<>();
     for (NodeChanged change : timeline.listFailures()) {
-      evidence.addChangeText(Status.FAILED, change, " " + change.reason());
+      evidence.addChangeText(Status.FAILED, change, " " + formatReason(change, quotedNodes));
     }
     LogPatternCheck.addLogEvidence(log, true, evidence);
     for (NodeChanged change : timeline.listRepeatedExits(MIN_FAILED_START_COUNT)) {
       if (timeline.hasBeenUp(change.node()) && !exemptNodes.isStuck(change.node())) {
         evidence.addChangeText(
-            Status.FAILED, change, " never became ready again: it " + change.reason());
+            Status.FAILED, change, " never became ready again: it " + formatReason(change, quotedNodes));
       }
     }
     HealthCheck check =
@@ -81,6 +89,14 @@ final class NodeExitCheck {
                 : formatLimitations(timeline, includedNodes)),
         check.node(),
         check.timeMillis());
+  }
+
+  /** Keeps the quoted output only if the node is not yet in {@code quotedNodes}, and adds it. */
+  private static String formatReason(NodeChanged change, Set<String> quotedNodes) {
+    Matcher output = QUOTED_OUTPUT.matcher(change.reason());
+    return output.find() && !quotedNodes.add(change.node())
+        ? change.reason().substring(0, output.start())
+        : change.reason();
   }
 
   private static String formatDeclarationHint(

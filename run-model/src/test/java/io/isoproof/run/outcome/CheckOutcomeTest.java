@@ -506,6 +506,13 @@ class CheckOutcomeTest {
     verifyOutcome(run, 2, "more were skipped during a recovery");
   }
 
+  @Test
+  void singleSkippedFaultIsInTheSingular() {
+    LoggedRun run = new LoggedRun("faults.schedule=[{at: 3s, kind: pause, skippable: true}]");
+    run.isSkipped = _ -> true;
+    verifyOutcome(run, 2, "1 more was skipped during a recovery");
+  }
+
   @ParameterizedTest
   @CsvSource({"8m, 0", "12m, 2", "2h, 2"})
   void faultsLeaveThePlanOnlyUntilTheTimeoutsOfARecovery(String duration, int exitCode) {

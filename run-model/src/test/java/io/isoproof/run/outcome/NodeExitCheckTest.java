@@ -47,6 +47,20 @@ class NodeExitCheckTest {
   }
 
   @Test
+  void outputIsQuotedOnceForEachNode() {
+    assertThat(evaluateCheck(createExit("n1", 1), createExit("n1", 2), createExit("n2", 3)).detail())
+        .isEqualTo(
+            "n1 exited with code 1; logs/n1.log ends with: panic; n1 exited with code 2; "
+                + "n2 exited with code 3; logs/n2.log ends with: panic");
+  }
+
+  private static NodeChanged createExit(String node, long exitCode) {
+    String reason = "exited with code %d; logs/%s.log ends with: panic".formatted(exitCode, node);
+    return new NodeChanged(
+        0, 1_000 * exitCode, node, "a1", NodeState.EXITED, exitCode, reason, true, false);
+  }
+
+  @Test
   void normalExitAndStopByTheHarnessPass() {
     assertThat(
             evaluateCheck(
