@@ -118,7 +118,7 @@ class CustomFaultTest {
                 - {at: 2s, kind: sticks}
             """)) {
       // A kind without any effect leaves the verdict unknown, which outranks a stuck fault.
-      run.awaitExit(2);
+      assertThat(run.awaitExit(2).standardError()).doesNotContain(" MachineActuator - ", " INFO ");
 
       List<FaultRecord> faults = run.readLog().getFaults();
       assertThat(faults)
@@ -143,7 +143,7 @@ class CustomFaultTest {
       Files.createFile(directory.resolve("repaired"));
       IsoproofProcess.Result heal = run.runCommand("heal");
       assertThat(heal.exitCode()).as("%s", heal).isZero();
-      assertThat(heal.standardError()).contains("sticks-heal-command exited with code 0");
+      assertThat(heal.standardError()).contains("sticks-heal-command exited with code 0").doesNotContain(" MachineActuator - ", " INFO ");
       assertThat(run.findProcesses("")).isEmpty();
     }
   }

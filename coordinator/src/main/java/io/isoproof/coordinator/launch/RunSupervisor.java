@@ -105,6 +105,11 @@ public final class RunSupervisor {
   }
 
   private String describeRun() {
+    if (manifest.standby() && manifest.placement() == null) {
+      // The active coordinator decides the test and its seed.
+      return "waiting as a standby for a run at %s, in %s"
+          .formatted(String.join(", ", manifest.listOtherCoordinators()), files.directory());
+    }
     TestConfiguration test = manifest.configuration();
     return "%s %s for %s (nodes: %s, workers: %d, duration: %s, seed: %d) in %s"
         .formatted(
