@@ -110,7 +110,10 @@ public final class TextReport {
       return;
     }
     lines.add("");
-    rows.stream().limit(MAX_LISTED_INCIDENTS).forEach(row -> lines.add(hasProofFiles ? row.formatText("  ") : row.formatWithoutProof("  ")));
+    rows.stream()
+        .limit(MAX_LISTED_INCIDENTS)
+        .forEach(
+            row -> lines.add(hasProofFiles ? row.formatText("  ") : row.formatWithoutProof("  ")));
     if (rows.size() > MAX_LISTED_INCIDENTS) {
       lines.add(
           "The report and the JSON output list all " + formatCount(rows.size()) + " incidents.");

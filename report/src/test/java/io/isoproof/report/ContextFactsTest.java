@@ -22,7 +22,8 @@ class ContextFactsTest {
   @Test
   void everyFormatHasTheLabelTheDatabaseAndTheReplayCommand() throws IOException {
     TestConfiguration configuration =
-        RunFixture.createConfiguration("nightly", 60, null, null, Map.of("isolation", "snapshot", "empty-option", ""))
+        RunFixture.createConfiguration(
+                "nightly", 60, null, null, Map.of("isolation", "snapshot", "empty-option", ""))
             .withLaunch(new RunLaunch("build <7>", "isoproof run test.yaml --seed 7"));
     CheckReport report =
         new RunFixture("id", configuration, new Placement(List.of(), List.of()))

@@ -143,7 +143,9 @@ class CustomFaultTest {
       Files.createFile(directory.resolve("repaired"));
       IsoproofProcess.Result heal = run.runCommand("heal");
       assertThat(heal.exitCode()).as("%s", heal).isZero();
-      assertThat(heal.standardError()).contains("sticks-heal-command exited with code 0").doesNotContain(" MachineActuator - ", " INFO ");
+      assertThat(heal.standardError())
+          .contains("sticks-heal-command exited with code 0")
+          .doesNotContain(" MachineActuator - ", " INFO ");
       assertThat(run.findProcesses("")).isEmpty();
     }
   }

@@ -62,8 +62,7 @@ public final class SuggestedDeclarations {
             .flatMap(cluster -> cluster.listResults().stream())
             .map(known -> known.declaration().getPattern())
             .toList();
-    return selectPatterns(patterns, declared)
-        .stream()
+    return selectPatterns(patterns, declared).stream()
         .map(
             pattern ->
                 createDeclaration(

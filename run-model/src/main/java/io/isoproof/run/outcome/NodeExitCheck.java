@@ -74,7 +74,9 @@ final class NodeExitCheck {
     for (NodeChanged change : timeline.listRepeatedExits(MIN_FAILED_START_COUNT)) {
       if (timeline.hasBeenUp(change.node()) && !exemptNodes.isStuck(change.node())) {
         evidence.addChangeText(
-            Status.FAILED, change, " never became ready again: it " + formatReason(change, quotedNodes));
+            Status.FAILED,
+            change,
+            " never became ready again: it " + formatReason(change, quotedNodes));
       }
     }
     HealthCheck check =

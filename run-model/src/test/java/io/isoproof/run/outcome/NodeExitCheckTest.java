@@ -48,7 +48,8 @@ class NodeExitCheckTest {
 
   @Test
   void outputIsQuotedOnceForEachNode() {
-    assertThat(evaluateCheck(createExit("n1", 1), createExit("n1", 2), createExit("n2", 3)).detail())
+    assertThat(
+            evaluateCheck(createExit("n1", 1), createExit("n1", 2), createExit("n2", 3)).detail())
         .isEqualTo(
             "n1 exited with code 1; logs/n1.log ends with: panic; n1 exited with code 2; "
                 + "n2 exited with code 3; logs/n2.log ends with: panic");
