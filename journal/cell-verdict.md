@@ -44,6 +44,15 @@ Own gains are from one profile each of the simulated cell, on a loaded Xeon core
 | Each Zstandard plane got a new context, whose creation executes CPUID | A pool of contexts, also for the recorders' compression | 0.65 s of the replay's 90 s, and 0.4 s of that after the workload |
 | One uncertain stream made the coverage examine all rows of its block, and each supplementary time was clipped by a binary search | Only that stream's rows, and the previous row's window first | Not timed: no replay has supplementary timelines. They were 3.0 and 2.6 s in the two cells |
 
+The replay is `bin/benchmark live --shapes default --transactions 46m --clusters 21 --streams 21 --workers 12600 --rate 130000 --lost-updates 10 --sweep-seconds 3`, with the checker on one core and `-XX:MaxRAM=4g`. Old and new were not timed alternately on a dedicated machine. In single runs on the loaded core, in CPU seconds:
+
+| Version | Digests | Sweep | Listing | Verdict | Sum |
+|---|---|---|---|---|---|
+| a1447458, `strong-snapshot-isolation` | 1.4 | 3.0 | 3.0 | 8.1 | 15.5 |
+| 421140c9, with `--set all-models=false --set consistency-models=snapshot-isolation` | 1.6 | 2.5 | 2.5 | 4.0 | 10.6 |
+
+Both verdicts include about 1.5 s for the plots, which a real run takes from its log.
+
 ## Timestamps instead of the search
 
 Give each start and commit the greatest start among its ancestors by stored edges. If those edges are acyclic and no commit's timestamp exceeds its transaction's end, no cycle has a real-time edge, and none of those edges is enumerated. The prototype ran for each page whose search needed more than 2,048 visits, on unpacked columns and without a branch for each edge. A failure fell back to the search.
