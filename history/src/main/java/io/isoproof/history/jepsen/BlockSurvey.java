@@ -8,6 +8,7 @@ import io.isoproof.history.select.ParallelBlockReader;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class BlockSurvey {
     this.history = history;
     this.threadCount = threadCount;
     summaries =
-        new ParallelBlockReader((_, _) -> {}, threadCount)
+        createReader((_, _) -> {})
             .mapBlocks(streamAllBlocks(), (index, buffer) -> summarizeBlock(history, index, buffer))
             .toList();
     long firstMicros = summaries.stream().mapToLong(BlockBounds::minWallMicros).min().orElse(0);
@@ -44,6 +45,11 @@ final class BlockSurvey {
 
   long getMaxProcess() {
     return summaries.stream().mapToLong(BlockBounds::maxProcess).max().orElse(-1);
+  }
+
+  /** Returns a reader that calls {@code decoder} on all available threads. */
+  ParallelBlockReader createReader(BiConsumer<Integer, TransactionBlock> decoder) {
+    return new ParallelBlockReader(decoder, threadCount);
   }
 
   IntStream streamAllBlocks() {

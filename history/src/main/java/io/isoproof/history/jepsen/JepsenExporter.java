@@ -40,11 +40,13 @@ public final class JepsenExporter {
     this.history = history;
     this.digests = digests;
     this.survey = survey;
-    reader = new ParallelBlockReader(history::readBlockWithWallTimes, Math.ceilDiv(threadCount, 2));
+    // A filter discards most rows of most blocks, so decoding then limits the export.
+    reader =
+        filter.equals(ExportFilter.ALL)
+            ? new ParallelBlockReader(history::readBlockWithWallTimes, Math.ceilDiv(threadCount, 2))
+            : survey.createReader(history::readBlockWithWallTimes);
     selector = new TransactionSelector(history, digests, filter, survey);
-    plan =
-        new ExportPlan(
-            new ParallelBlockReader(history::readTimes, threadCount), selector.getBlocks());
+    plan = new ExportPlan(survey.createReader(history::readTimes), selector.getBlocks());
   }
 
   /** Writes the selected part of {@code history}, and returns its number of transactions. */

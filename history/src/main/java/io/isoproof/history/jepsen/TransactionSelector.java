@@ -8,13 +8,16 @@ import io.isoproof.history.MicroOperation;
 import io.isoproof.history.RecordedTransaction;
 import io.isoproof.history.Timing;
 import io.isoproof.history.TransactionBlock;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies an {@link ExportFilter} so that the result has no anomaly that the history lacks: outside
@@ -45,14 +48,23 @@ final class TransactionSelector {
       digests.streamRanks().mapToInt(history::findBlockIndex).forEach(blocks::set);
     }
     if (filter.hasTimeRange()) {
-      TransactionBlock block = new TransactionBlock();
-      for (int index : blocks.stream().toArray()) {
-        history.readBlockWithWallTimes(index, block);
-        collectReadElements(history.getBlockBase(index), block);
-      }
-      blocks.or(
+      survey
+          .createReader(history::readBlockWithWallTimes)
+          .mapBlocks(
+              blocks.stream(),
+              (index, block) -> collectReadElements(history.getBlockBase(index), block))
+          .forEachOrdered(this::addReadElements);
+      BitSet candidates =
           survey.selectBlocksWithKey(
-              survey.streamAllBlocks(), KeyIntervals.ofKeys(readElementsByKey.keySet())));
+              survey.streamAllBlocks().filter(index -> !blocks.get(index)),
+              KeyIntervals.ofKeys(readElementsByKey.keySet()));
+      survey
+          .createReader(history::readOperations)
+          .mapBlocks(
+              candidates.stream(),
+              (index, block) -> selectObservedAppends(block).isEmpty() ? -1 : index)
+          .filter(index -> index >= 0)
+          .forEachOrdered(blocks::set);
     }
   }
 
@@ -64,6 +76,7 @@ final class TransactionSelector {
   /** Returns the rows of {@code block} to export. */
   BitSet selectRows(long baseRank, TransactionBlock block) {
     BitSet selectedKeys = selectKeys(block);
+    BitSet observedAppends = selectObservedAppends(block);
     BitSet rows = new BitSet();
     int[] offsets = block.getOperationOffsets();
     for (int row = 0; row < block.getRowCount(); row++) {
@@ -74,7 +87,7 @@ final class TransactionSelector {
         selected =
             inRange
                 ? selectedKeys.get(block.getKeyIndexes()[operation])
-                : isObservedAppend(block, operation);
+                : observedAppends.get(operation);
       }
       rows.set(row, selected);
     }
@@ -93,20 +106,34 @@ final class TransactionSelector {
         .toList();
   }
 
-  private void collectReadElements(long baseRank, TransactionBlock block) {
+  /** Returns the elements that the selected reads of {@code block} return. */
+  private Long2ObjectMap<LongSet> collectReadElements(long baseRank, TransactionBlock block) {
+    Long2ObjectMap<LongSet> elementsByKey = new Long2ObjectOpenHashMap<>();
     BitSet selectedKeys = selectKeys(block);
+    long[] lastReads = new long[block.getKeyCount()];
     int[] offsets = block.getOperationOffsets();
     for (int row = 0; row < block.getRowCount(); row++) {
       boolean inRange = isInRange(block.getWallStartMicros()[row]);
       for (int operation = offsets[row]; inRange && operation < offsets[row + 1]; operation++) {
         if (block.getKinds()[operation] == TransactionBlock.READ
             && selectedKeys.get(block.getKeyIndexes()[operation])) {
-          collectRead(block, operation);
+          collectRead(block, operation, lastReads, elementsByKey);
         }
       }
       if (inRange) {
-        listDigestReads(baseRank + row)
-            .forEach(read -> getReadElements(read.key()).addAll(requireNonNull(read.values())));
+        for (MicroOperation.Read read : listDigestReads(baseRank + row)) {
+          getElements(elementsByKey, read.key()).addAll(requireNonNull(read.values()));
+        }
+      }
+    }
+    return elementsByKey;
+  }
+
+  private void addReadElements(Long2ObjectMap<LongSet> elementsByKey) {
+    for (Long2ObjectMap.Entry<LongSet> entry : elementsByKey.long2ObjectEntrySet()) {
+      LongSet known = readElementsByKey.putIfAbsent(entry.getLongKey(), entry.getValue());
+      if (known != null) {
+        known.addAll(entry.getValue());
       }
     }
   }
@@ -118,24 +145,50 @@ final class TransactionSelector {
         : List.of();
   }
 
-  private LongSet getReadElements(long key) {
-    return readElementsByKey.computeIfAbsent(key, _ -> new LongOpenHashSet());
+  private static LongSet getElements(Long2ObjectMap<LongSet> elementsByKey, long key) {
+    return elementsByKey.computeIfAbsent(key, _ -> new LongOpenHashSet());
   }
 
-  private void collectRead(TransactionBlock block, int operation) {
-    LongSet elements = getReadElements(getKey(block, operation));
-    int offset = TransactionBlock.getReadOffset(block.getArguments()[operation]);
-    int length = TransactionBlock.getReadLength(block.getArguments()[operation]);
-    for (int index = offset; index < offset + length; index++) {
-      elements.add(block.getElements()[index]);
+  /** Skips the elements that the read shares with its key's entry in {@code lastReads}. */
+  private static void collectRead(
+      TransactionBlock block,
+      int operation,
+      long[] lastReads,
+      Long2ObjectMap<LongSet> elementsByKey) {
+    int keyIndex = block.getKeyIndexes()[operation];
+    long read = block.getArguments()[operation];
+    int offset = TransactionBlock.getReadOffset(read);
+    int length = TransactionBlock.getReadLength(read);
+    int sharedLength =
+        offset == TransactionBlock.getReadOffset(lastReads[keyIndex])
+            ? TransactionBlock.getReadLength(lastReads[keyIndex])
+            : 0;
+    if (length > sharedLength) {
+      lastReads[keyIndex] = read;
+      LongSet elements = getElements(elementsByKey, block.getKeys()[keyIndex]);
+      for (int index = sharedLength; index < length; index++) {
+        elements.add(block.getElements()[offset + index]);
+      }
     }
   }
 
-  private boolean isObservedAppend(TransactionBlock block, int operation) {
-    LongSet elements = readElementsByKey.get(getKey(block, operation));
-    return elements != null
-        && block.getKinds()[operation] == TransactionBlock.APPEND
-        && elements.contains(block.getArguments()[operation]);
+  /** Returns the operations of {@code block} that append an element of a selected read. */
+  private BitSet selectObservedAppends(TransactionBlock block) {
+    BitSet operations = new BitSet();
+    if (readElementsByKey.isEmpty()) {
+      return operations;
+    }
+    @Nullable LongSet[] elementsByKeyIndex = new LongSet[block.getKeyCount()];
+    Arrays.setAll(elementsByKeyIndex, index -> readElementsByKey.get(block.getKeys()[index]));
+    for (int operation = 0; operation < block.getOperationCount(); operation++) {
+      LongSet elements = elementsByKeyIndex[block.getKeyIndexes()[operation]];
+      if (elements != null
+          && block.getKinds()[operation] == TransactionBlock.APPEND
+          && elements.contains(block.getArguments()[operation])) {
+        operations.set(operation);
+      }
+    }
+    return operations;
   }
 
   private BitSet selectKeys(TransactionBlock block) {
@@ -154,9 +207,5 @@ final class TransactionSelector {
     return !filter.hasTimeRange()
         || (wallStartMicros != Timing.UNKNOWN
             && filter.containsTime(wallStartMicros - originMicros));
-  }
-
-  private static long getKey(TransactionBlock block, int operation) {
-    return block.getKeys()[block.getKeyIndexes()[operation]];
   }
 }
