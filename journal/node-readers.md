@@ -18,9 +18,23 @@ need 7 to 14 s for that, and a database that sends its lists as text needs sever
 A reader gets only the first pass over its node's older keys. Whatever it leaves unread goes to the cluster's own processes, and a node fails only after repeated failures from two machines. So a reader that cannot start, record or
 connect costs time, and never decides an outcome. For the same reason it is neither restarted nor moved.
 
-Readers start after the heal, so that no fault meets one. A JVM needs about as long as the settle time. On overloaded cores one took more than the 6 s that the sweep waits, and the worker process read its node.
+Readers start after the heal, so that no fault meets one. A JVM needs about as long as the settle time.
 
 A quarter of the simulator's seeds use readers. 4,000 fresh seeds had no violation.
+
+## A reader that is late
+
+The sweep used to wait up to 6 s for all readers. On a night that lost a machine at that time, healing and settling took 6.6 s instead of 2.4 s.
+
+| Option | Outcome |
+|---|---|
+| Start the readers before the heal | Rejected on paper: it gains only the 0.4 s of a usual heal, faults would meet them, and a lost one would still be awaited |
+| Do not wait, and use only the readers that are ready | Rejected on paper: a start can exceed the settle time, so a slow network would often carry every list |
+| **Reserve a node's ranges for its reader, and let idle worker processes take slices of them meanwhile** | Chosen. A slice is an eighth of a process's share. The reader gets the rest when it is ready, and the worker processes do after its 6 s or its failure |
+
+In the simulator, the reads now start within 3.5 s of the workload's end if a reader is late, never starts, or is lost in its start. The change has not run on a fleet.
+
+**Packed machines start no reader.** 170 clusters with 20 million keys have 1.1 million reads for each worker process, and the threshold is 8 million. Four reader JVMs of 6 CPU seconds each on one core would cost more than the whole sweep. This follows from the threshold, and was not run.
 
 ## On a fleet
 

@@ -104,6 +104,27 @@ those keys, and lacked the program that adds the delay, so these runs have none.
 
 The fewer ranges are the key layout's gain, which was not timed alone.
 
+#### With round trips of 2 ms
+
+`benchmarks/many-clusters/run LAUNCHER` preloads a library into every process, which relays each outgoing TCP connection with 1 ms in each direction. An echo through it took 2.35 ms. It delays the links to nodes, to recorders
+and between nodes alike, and needs nothing from either commit. No reader starts: readers need a fleet, and 8 million reads for each worker process, where this run has 0.6 million. The library would wrongly delay a reader's link to its own node.
+
+Ten clusters of nine nodes, 1,000 workers in ten processes, `appends-per-key: 2`, 17,000 transactions a second and no faults. Alternately on 32-core machines; the second one's host took up to half of the CPU time, so most of its runs missed the rate.
+
+| Duration | Commit | Keys in all, thousands | Keys in a request | Sweep, s | Verdict, s | Waiting for the host, CPU s |
+|---|---|---|---|---|---|---|
+| 60 s | `0c36e30` | 628; 628; 628 | 63; 63; 63 | 18.4; 15.1; 15.1 | 24.9; 20.7; 21.0 | 97; 4; 3 |
+| | `a1447458` | 629; 629; 629 | 1,366; 1,367; not kept | 2.0; 1.7; 1.5 | 9.3; 8.6; 7.5 | 13; 1; 1 |
+| 68 s | `0c36e30` | 355; 545; 633 | 62; 61; 64 | 42.1; 24.3; 29.2 | 55.8; 31.0; 35.8 | 2,036; 848; 726 |
+| | `a1447458` | 535; 344; 709 | 1,373; 1,273; 1,508 | 3.6; 3.7; 2.2 | 13.0; 13.2; 9.7 | Under 1,122; 1,884; 45 |
+
+The first machine gives the comparison: **8.7 times as fast, in pages of 1,366 keys**, with a tenth fewer keys than the planned 700,000. The only run that reached those swept in 2.2 s. The old sweep made 89,000 requests at 5,000 to 9,000 a second, and the new one 4,140.
+
+**Unexplained:** the third new run of 60 s ended `unhealthy` after a complete sweep, and the benchmark's filter dropped the reason. Six further runs, three of them of 12 s, were valid. The library aborts its process if it cannot start a relay, which would fail `node-exits`,
+but nothing shows that it did. It now prints that cause, and the script keeps the directory of a failed run.
+
+#### The loss of a machine
+
 With 7 s of reads, the simulator's longest times to the verdict after the loss of a machine are 12.9 s for a checker's, 13.6 s for a recorder's, 20.5 s for a worker's, 27.8 s for a node's and **30.4 s** for the coordinator's, whose successor reads everything again. With 5 s, all are under 28 s.
 
 A pass used to wait for the timeouts of its reads on a node whose machine had been found lost. It now cancels the tasks that read only such nodes. With 5 s of reads, the longest time after the loss of a node's machine fell from
