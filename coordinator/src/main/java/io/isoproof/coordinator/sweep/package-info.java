@@ -87,9 +87,9 @@
  * <p>On a fleet, the network would limit a large sweep. So from 8 million reads for each worker
  * process, each managed node's agent starts a <em>reader</em> while the database settles: a worker
  * process that reads that node's older keys, and sends only their digests to the recorders. It
- * needs about 300 MiB, the plugin's client, and a route to the recorders. No read waits for
- * it: the cluster's worker processes read slices of those keys until it is ready. They read the
- * rest if it has not started within 6 s, or leaves keys unread.
+ * needs about 300 MiB, the plugin's client, and a route to the recorders. No read waits for it: the
+ * cluster's worker processes read slices of those keys until it is ready. They read the rest if it
+ * has not started within 6 s, or leaves keys unread.
  *
  * <h2>Convergence</h2>
  *

@@ -178,6 +178,43 @@ class JepsenExporterTest {
     }
   }
 
+  @Test
+  void keepsTheWritersOfReadsThatExtendOrContradictEachOther(@TempDir Path directory)
+      throws IOException {
+    List<MicroOperation> operations = new ArrayList<>();
+    for (long element = 1; element <= 6; element++) {
+      operations.add(new MicroOperation.Append(0, element));
+    }
+    for (LongList values :
+        List.of(LongList.of(1), LongList.of(1, 2, 3), LongList.of(4), LongList.of(1, 2, 3, 5))) {
+      operations.add(new MicroOperation.Read(0, values));
+    }
+    List<RecordedTransaction> transactions = new ArrayList<>();
+    for (MicroOperation operation : operations) {
+      long micros = transactions.size() * 1_000_000L;
+      transactions.add(
+          RecordedTransaction.of(
+              "t" + micros,
+              0,
+              Outcome.OK,
+              List.of(operation),
+              new Timing(0, micros, micros + 1, micros, 1)));
+    }
+    try (HistoryWriter writer = new HistoryWriter(directory, 1)) {
+      for (RecordedTransaction append : transactions.subList(0, 6)) {
+        writer.appendAll(1, 1, List.of(append)::stream);
+      }
+      writer.appendAll(4, 4, transactions.subList(6, 10)::stream);
+      writer.seal();
+    }
+
+    try (HistorySource stored = RunHistory.open(directory)) {
+      assertThat(describeExport(stored, new ExportFilter(Set.of(), Duration.ofSeconds(6), null)))
+          .hasSize(9)
+          .startsWith("OK 0+1", "OK 0+2", "OK 0+3", "OK 0+4", "OK 0+5", "OK 0=[1]");
+    }
+  }
+
   private static List<String> describeExport(HistorySource history, ExportFilter filter)
       throws IOException {
     return describeText(exportHistory(history, filter, JepsenFormat.EDN));
