@@ -117,6 +117,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Reference store: old and empty disks](reference-recovery.md)
 - [Reference store: a thousand client processes](reference-many-clients.md)
 - [Reference store: one-core nodes and many client processes](reference-one-core.md)
+- [Reference clusters on packed one-core machines](packed-machines.md)
 - [Credentials of the nodes that a run starts](run-credentials.md)
 
 ## Testing and measuring

@@ -16,7 +16,7 @@
  *   <tr><td>Tolerates slower recorders
  *       <td>An acknowledgement may take about that many transactions
  *   <tr><td>Loads the recorders less
- *       <td>A process sends a batch every 2 to 11 ms, depending on the number of processes. A
+ *       <td>A process sends a batch every 2 to 11 ms, depending on the number of processes, or every 25 ms at most in a paced run of 10,000 or more workers. A
  *           fixed {@code lookahead} of N makes that at least N ms. It sends at once if a worker
  *           waits, unless the recorders have one core
  *   <tr><td>Slows a database on the recorders' disk less
