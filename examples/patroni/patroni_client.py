@@ -151,7 +151,8 @@ class PatroniProgram:
         except (psycopg2.Error, TimeoutError) as error:
             is_conflict = isinstance(error, (errors.SerializationFailure, errors.DeadlockDetected))
             return {"outcome": "indeterminate" if is_commit_sent and not is_conflict else "fail",
-                    "error": type(error).__name__, "node": node["name"], "connected": is_conflict}
+                    "error": type(error).__name__, "node": node["name"],
+                    "conflict": is_conflict, "connected": is_conflict}
 
     def serve_request(self, request):
         handler = getattr(self, "handle_" + request["type"].replace("-", "_"), lambda _request: None)
