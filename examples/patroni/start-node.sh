@@ -54,7 +54,8 @@ bootstrap:
         wal_receiver_timeout: 5s
         wal_sender_timeout: 5s
         wal_retrieve_retry_interval: 200ms
-  initdb: [{encoding: UTF8}, {locale: C}]
+  # Without checksums, a power loss can leave a former primary unable to rewind (journal/hunt.md).
+  initdb: [{encoding: UTF8}, {locale: C}, data-checksums]
 postgresql:
   listen: $ISOPROOF_HOST:$ISOPROOF_PORT
   connect_address: $ISOPROOF_HOST:$ISOPROOF_PORT
