@@ -1,6 +1,7 @@
 # yaml-language-server: $schema=../../docs/test-file.schema.json
 # One MariaDB server with InnoDB's snapshot isolation. Each level is checked as its own model.
-# Expected: at repeatable-read, a busy machine can show a long fork (journal/real-databases.md).
+# Expected: a busy machine can show a long fork at repeatable-read, and a crash can lose an append
+# that was read but not acknowledged (journal/hunt.md).
 # Install it with: bin/install-database mariadb-10.11
 duration: 2m
 
