@@ -5,6 +5,7 @@ import io.isoproof.databases.reference.client.MembershipClient;
 import io.isoproof.databases.reference.protocol.AccessToken;
 import io.isoproof.databases.reference.protocol.Frames;
 import io.isoproof.databases.reference.protocol.Port;
+import io.isoproof.databases.reference.replication.DisabledMetrics;
 import io.isoproof.databases.reference.replication.Replica;
 import io.isoproof.databases.reference.storage.CheckpointStore;
 import io.isoproof.databases.reference.storage.DocumentStore;
@@ -16,6 +17,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import org.apache.ratis.metrics.MetricRegistries;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +31,10 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
-    disableJmx();
+    // Other metrics, from any jar earlier on the class path, need JMX.
+    if (MetricRegistries.global() instanceof DisabledMetrics) {
+      disableJmx();
+    }
     try {
       restoreDefaultTermination();
       String runSecret =
