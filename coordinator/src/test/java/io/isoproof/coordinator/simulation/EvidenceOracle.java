@@ -304,11 +304,14 @@ record EvidenceOracle(SimulatedRun run, ReferenceModel truth) {
 
   /** If a coordinator's machine cannot reach the node, its agent may be the first to try next. */
   private long computeCheckDelayMillis(Node node) {
-    boolean needsAgents =
-        node.isDefective()
-            && run.fleet.coordinatorMachines.stream()
-                .anyMatch(machine -> machine.equals(node.database().cutOffMachine));
-    return TOLERANCE_MILLIS + (needsAgents ? ReadinessMonitor.AGENT_CHECK_INTERVAL_MILLIS : 0);
+    return TOLERANCE_MILLIS
+        + (isCutOffFromCoordinator(node) ? ReadinessMonitor.AGENT_CHECK_INTERVAL_MILLIS : 0);
+  }
+
+  private boolean isCutOffFromCoordinator(Node node) {
+    return node.isDefective()
+        && run.fleet.coordinatorMachines.stream()
+            .anyMatch(machine -> machine.equals(node.database().cutOffMachine));
   }
 
   /** Only agents can find a target ready if the coordinator's route to it is broken. */
@@ -321,12 +324,13 @@ record EvidenceOracle(SimulatedRun run, ReferenceModel truth) {
             .filter(node -> fault.specification().targets().contains(node.name()))
             .anyMatch(
                 node ->
-                    truth.hasFailure(
-                        endMillis,
-                        dueMillis,
-                        failure ->
-                            failure.kind() == FailureKind.BROKEN_ROUTE
-                                && failure.hidesAgent(node.machine())));
+                    isCutOffFromCoordinator(node)
+                        || truth.hasFailure(
+                            endMillis,
+                            dueMillis,
+                            failure ->
+                                failure.kind() == FailureKind.BROKEN_ROUTE
+                                    && failure.hidesAgent(node.machine())));
   }
 
   private boolean awaitsAgentToStart(SimulatedDatabase database, long dueMillis) {
