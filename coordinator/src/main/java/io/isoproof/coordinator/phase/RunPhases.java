@@ -2,6 +2,7 @@ package io.isoproof.coordinator.phase;
 
 import io.isoproof.coordinator.run.RunContext;
 import io.isoproof.coordinator.supervisor.Supervisors;
+import io.isoproof.run.config.ConfigurationException;
 import io.isoproof.run.config.HealthSection;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.MetricsSample;
@@ -38,7 +39,12 @@ final class RunPhases {
 
   RunOutcome runPhases() {
     if (context.log().getEpoch() > 0) {
-      recordHistory();
+      try {
+        recordHistory();
+      } catch (ConfigurationException e) {
+        supervisors.nodes().expectStops();
+        throw e;
+      }
     }
     return new VerdictPhase(context, supervisors, phases, timer).finishRun(sweepPrevented);
   }

@@ -72,6 +72,11 @@ public final class NodeSupervisor {
     return finalStopStarted;
   }
 
+  /** From now on a node's stop is no interruption, because the agents end a refused run. */
+  public void expectStops() {
+    observer.expectStops();
+  }
+
   /** Takes a new report of each node whose agent may still send one. */
   public void awaitReports() {
     observer.awaitReports();

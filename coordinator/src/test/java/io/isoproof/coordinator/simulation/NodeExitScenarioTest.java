@@ -191,6 +191,7 @@ class NodeExitScenarioTest extends SweepScenario {
     assertThat(outcome.kind()).as(simulator::formatTrace).isEqualTo(Kind.BAD_INPUT);
     assertThat(outcome.summary()).matches("(c.)?n.: " + SimulatedProcessControl.WRAPPER_VIOLATION);
     assertThat(run.hasWorkloadStarted()).isFalse();
+    assertThat(simulator.formatTrace()).doesNotContain("unplanned interruption");
     assertThat(simulator.getNowMillis())
         .isLessThan(run.configuration.timeouts().startup().toMillis());
   }
