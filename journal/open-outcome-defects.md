@@ -5,7 +5,7 @@ The README's [known issues](../README.md#known-issues) are the open bugs.
 ## Without a wrong outcome or a test
 
 - By reading, the sweep's own result can miss a loss if an unanswered confirming append to the same key never commits. The checker's proof is unaffected.
-- A refused run prints "unplanned interruption" for its nodes, and its exit takes 180 s longer if its coordinator is killed meanwhile. `pid-command` with a foreground start command ends as `unknown`, without naming the fix. A hanging `pid-command` takes 30 s, not 10 s.
+- The exit of a refused run takes 180 s longer if its coordinator is killed meanwhile. `pid-command` with a foreground start command ends as `unknown`, without naming the fix. A hanging `pid-command` takes 30 s, not 10 s.
 - A killed or hung reader leaves up to 1,024 invocations without operations in the count of indeterminate transactions.
 - The reference store does not refuse a data directory in its former format.
 - A volume's file that another program first opens between the final stop and the run's end is printed as stuck, but is not in the outcome.
