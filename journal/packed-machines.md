@@ -68,3 +68,25 @@ Four nodes that restarted together with the defaults, `-XX:CompileThresholdScali
 ## The workers' compiler
 
 With only the first compiler, a one-core worker process used 20.0 instead of 23.1 CPU s in its first 80 s, and then 183 instead of 161 ms a second (one run each, at the same time). That evens out after about four minutes, so both compilers stay.
+
+## What failed
+
+Removing the jar of Ratis's metrics broke every checkout that had been built before. Maven leaves a removed dependency in `cli/target/lib`, Ratis took its metrics from there, and those need JMX, so each node exited at its start. The tests had run without that jar. A node now disables JMX only if it has the disabled metrics.
+
+## On one large machine
+
+A dedicated 32-core EPYC VM, alternately, before and after all the changes.
+
+| | Before | After |
+|---|---|---|
+| `examples/nightly.yaml --rate 0 --workers 3000` for 37 s, with `standard` and no faults: thousand a second | 249; 261; 270 | 257; 248; 280 |
+| The mean of its last three progress lines | 313; 289; 312 | 279; 281; 335 |
+| Its CPU time, s | 784; 740; 727 | 693; 691; 700 |
+| `run --workers 10000 --rate 50000` with nine nodes and class archives: s until the workload | 9.0; 7.4; 9.4 | 6.3; 8.3; 20.6 |
+| The time for which the VM's CPUs waited for the host in those runs, s | 32; 11; 646 | 3; 119; 991 |
+
+The rates overlap. The warm median is 10% lower, and three runs cannot tell whether that is noise. A closed loop loses up to an eighth of its concurrency while requests wait for a quarter of the clients.
+
+## 400 workers on a real network
+
+Not measured again, and probably unchanged. Its processes have 20 clients, so their requests wait for nothing, and the fewer background appends save about 250 of the leader's 20,000 or more packets a second. The [three untried options](transaction-cost.md#400-workers-on-a-real-network) stand. Their gain depends on the tunnel's cost for each packet, which one machine does not reproduce.

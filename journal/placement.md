@@ -46,4 +46,17 @@ Three idle nodes, for 40 s, on a loaded machine with about 500 processes. Memory
 | Undeclared ports, with `--firewall`: reading all connections | Not measured | Stop after the listening sockets | 1.6%. The kernel searches its hash table for the first connection, and the table grows with the machine's memory |
 | A young generation of 68 MiB | 239 MiB | 8 MiB | 178 MiB |
 
-Untried: `sock_diag`, which lists only listening sockets, and a `pidfd` instead of reading each process's state ten times a second (0.35%).
+### With `sock_diag`
+
+The agent had only the role `node`, in network and process namespaces of its own. Its three nodes served one transaction a second. CPU time is the sum of `schedstat` over its threads and the monitors', from 35 s into the workload. The first three rows ran at the same time for 60 s, at a load average of 160.
+
+| Agent | Share of a core | Memory, MiB |
+|---|---|---|
+| With `--firewall`, reading `/proc/net/tcp` | 5.1% | 132 |
+| With `--firewall`, and `sock_diag` for the listening TCP sockets | 1.8% | 133 |
+| Without `--firewall` | 1.5% | 133 |
+| The same on a dedicated 32-core EPYC VM, three runs of 30 s | 1.3%; 1.3%; 1.6% | 143 to 144 |
+
+A read of `/proc/net/tcp` or `tcp6` took 8 ms with 128 GiB of memory, and one of `udp` 0.08 ms. On the dedicated VM the agent with `--firewall` exited at its start, in the old commit too, and its output was not kept.
+
+The target of 1% is missed. The 1.5% are the five timers (0.76: 50 wake-ups and 60 reads of `/proc/PID/stat` a second), building reports (0.32), sending them (0.16), the compiler (0.14) and the monitors (0.06). Untried: a `pidfd` instead of those reads, which are about 0.25 by the profile, and timers that sleep until their task is due. Both together would leave about 1.1%, so reports would have to become rarer too.
