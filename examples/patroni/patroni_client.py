@@ -80,7 +80,9 @@ class PatroniProgram:
 
     def handle_check_ready(self, request):
         with closing(self.connect_to_node(request["node"])) as connection:
-            is_streaming = execute_statement(connection, "SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming'")
+            # A replica on a diverged timeline has this status during each attempt, but receives no message.
+            is_streaming = execute_statement(
+                connection, "SELECT 1 FROM pg_stat_wal_receiver WHERE status = 'streaming' AND latest_end_lsn IS NOT NULL")
             if not is_streaming and not is_primary(connection):
                 raise ConnectionError("the replica follows no primary")
 
