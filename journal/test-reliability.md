@@ -40,3 +40,7 @@ and the coordinator used an ephemeral port. `FleetRunTest` also used 40 ports mo
 | A bound socket as the lock of each 50 ports | Chosen, as `PortReservation`. The kernel releases it with its process |
 
 `heal` reserves new ports but restarts processes on the stored ones. Those are unreserved, so reservations start at a random block.
+
+## An exit on a full volume
+
+`VolumeFaultTest` once found a node's exit on its full volume journaled as a crash, with four system tests and a build on five cores. The test was right: a run would have blamed the database. The agent classified the exit with the query of its periodic reports, which returns false while another thread holds the volume's lock, and those reports are such a thread. The classification now waits for the lock. The failed run's log does not prove that contention, but `NodeVolumeTest` reproduces the wrong answer with four concurrent callers.

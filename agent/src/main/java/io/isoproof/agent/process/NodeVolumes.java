@@ -66,7 +66,9 @@ public final class NodeVolumes {
   }
 
   public List<String> listAlmostFullNodes() {
-    return volumesByNode.keySet().stream().filter(name -> getVolume(name).isAlmostFull()).toList();
+    return volumesByNode.keySet().stream()
+        .filter(name -> getVolume(name).pollAlmostFull())
+        .toList();
   }
 
   void deleteVolume(String name) throws IOException {

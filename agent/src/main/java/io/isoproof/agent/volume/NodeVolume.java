@@ -292,8 +292,18 @@ public final class NodeVolume {
         });
   }
 
-  /** Returns whether the node's own files leave little space. Never waits. */
+  /** Returns whether the node's own files leave little space. Waits while the volume is busy. */
   public boolean isAlmostFull() {
+    lock.lock();
+    try {
+      return pollAlmostFull();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** As {@link #isAlmostFull}, but returns false instead of waiting. */
+  public boolean pollAlmostFull() {
     return testWithoutWaiting(
         fileSystem ->
             fileSystem.measureFreeBytes() < byteCount / RESERVE_DIVISOR

@@ -16,8 +16,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -263,5 +268,20 @@ class NodeVolumeTest {
     Files.write(dataFile, new byte[(int) (freeBytes - VOLUME_BYTES / 20)]);
 
     assertThat(node.volume.isAlmostFull()).isTrue();
+  }
+
+  /** The agent's reports examine the volume while it classifies a node's exit. */
+  @Test
+  void volumeIsAlmostFullForEachOfSeveralConcurrentCallers() throws Exception {
+    long freeBytes = node.directory.toFile().getUsableSpace();
+    Files.write(dataFile, new byte[(int) (freeBytes - VOLUME_BYTES / 20)]);
+    Callable<Boolean> caller =
+        () -> IntStream.range(0, 500).allMatch(_ -> node.volume.isAlmostFull());
+
+    try (var executor = Executors.newFixedThreadPool(4)) {
+      assertThat(executor.invokeAll(Collections.nCopies(4, caller)))
+          .map(Future::resultNow)
+          .containsOnly(true);
+    }
   }
 }
