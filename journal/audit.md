@@ -42,3 +42,50 @@ Single failures showed no violation. Both wrong verdicts needed an outage of all
 - A false `lost-write` was expected from `long-fork` with a lag of 2 s and `timeouts.settle: 1ms`. Three runs were valid: the sweep's rereads waited out the lag.
 - Killing the coordinator or the agent during the seal, or the coordinator after the check, was expected to lose the verdict. All three runs ended valid.
 - The minimality check first tried one `wr`, `rw` or process chord at a time. That is weaker than the proof format's definition: it missed `ww`, `snapshot-ww` and real-time chords and cycles of several chords, and let any quoted read exempt a key. It now derives every edge of the definition and enumerates the shorter cycles. A second reading found it weaker in one respect: it takes process edges from the proof's own process IDs and ranks, as the format does, so a proof that misquoted them could hide a chord. The audit now compares both with the history, whose processes P2 ties to the workers.
+
+## The second audit: shapes, new faults, cells and results
+
+The first audit ran one shape without queries, three kinds of fault, one cluster and one machine. `bin/audit` adds eight scenarios. CI runs none of them, because each needs root and minutes of several cores. In CI, only `promisesHoldWhileEachRoleFails` changed its workload, to the default rotation.
+
+### Promises
+
+| Promise | Scenario | Evidence |
+|---|---|---|
+| P1 to P3 with queries, missing rows and `long` transactions | All eight | The journals, which now have each read's kind of query, and the sweep's scans |
+| P4, logged before applied, for `power-loss`, `disk-stall`, `disk-full`, `disk-error`, `delay`, `bandwidth`, `step-down`, `remove-member`, `wipe` and two users' kinds | `noKindIsApplied...`; in a cell, three of them in `faultsAreLoggedFirst...` | A majority is paused from 6 s before each due time to 3 s after it, and is then killed. The test asserts that each due time was in that outage, and that each effect was observed |
+| P4, healed or stuck, for 16 kinds with `concurrency: 2` | `...ConcurrentFaultsOfEveryKind`, `...TheRootAndEachCellsCoordinatorAreLost` | No effect outlasts its reported heal. Each fault that is reported as effective was observed. No process, rule, mount, loop device or marker remains |
+| A failed heal gives exit code 3, and `heal` ends it later | `faultWhoseHealFails...` | The fault's marker, across kills of the agent and the coordinator |
+| `heal` undoes six open faults after the harness is killed | `healUndoesEachKind...` | The same, and the sweep |
+| Cells survive the root, a destroyed coordinator machine with an erased recorder, and a disconnected one | `...TheRootAndEachCellsCoordinatorAreLost` | Each cell's journals. Machines are network and mount namespaces on a bridge |
+| Readers' digests are reads that happened, on every node that passed | `faultsAreLoggedFirst...` | The readers' journals |
+| Counts, incidents and each cluster's outcome; merged totals | `countsAndOutcomes...`, and all others but the stuck one | `AnomalyCounter` counts `lost-write`, `G1a`, `incompatible-order`, `lost-update`, `internal` and stale reads in the journals. Exact counts must be equal |
+| A known anomaly hides no other bug | `knownAnomaliesHideNoOtherBug` | Five clusters have the declared bug, and four of them also `phantom`, `stale-index`, `read-skew` or `expired-snapshot` |
+| A gap gives `unknown`, also beside known anomalies, and only in its own cell | All local ones, `faultsAreLoggedFirst...` | A deleted segment |
+
+Not checked: counts of cycles and by node; `max-rate` and `fault` of a declaration; a second bug that fires once; `clock-offset`, `upgrade` and `move-chunk`; real databases and external programs; relays; a recorder's replacement; a machine that stays lost; real reboots and a recorder's unsynced writes; the size of a delay or a bandwidth; whether a wipe emptied the directory; campaigns, `explain` and secrets. Other tests cover these.
+
+### Planted defects
+
+| Defect | Reported as |
+|---|---|
+| The coordinator applies a fault without waiting for its record | P4, 14 violations in `noKindIsApplied...` |
+| A worker records an index query as reads by key | P2, 1,237 violations |
+
+`ResultsAuditTest` and `FaultAuditTest` alter the results for each new check.
+
+### Findings
+
+No run lost data or gave a wrong outcome, count or proof.
+
+1. **The sweep's comparison of an index with its table is not recorded.** Both the witness and the audit reported those reads as lost. They change no data, and P1 names the exception. A client cannot tell the read by key from a reread, so `ForwardingClient.isIndexComparison` examines the call stack. Pairing the two reads in the comparison was rejected, because a failed first read has no partner. The replication probes of `wipe` and `remove-member` are not recorded either, as documented.
+2. **`heal` gives incomplete advice if `--set` declared `database.command-faults`.** It asks for the command options, and then calls them unknown keys until `command-faults` is repeated too. The fault stays reported as stuck meanwhile.
+3. **Three nodes with `skipped-fsync` did not elect a leader in the 3 minutes after a power loss of all**, in one run. Each log ended before its checkpoint. The scenario uses `lost-write` instead, and `skipped-fsync` on single nodes.
+4. **An incremental build kept a removed dependency** in `cli/target/lib`, and no reference node started.
+
+### Wrong guesses
+
+- A digest was paired with any worker that returned its lists. Readers of different nodes return equal lists, so the pairing now keeps to the digest's own process.
+- A node that was down after its crash's heal looked like a false report. An overlapping pause keeps it down, as documented.
+- A cell's observer started after the first sample, and missed the first two faults. It now starts when the nodes exist.
+- Digests were expected to be absent from `ok-count`. Each counts as one transaction.
+- Agents that were started without `setsid` starved the root and the test, because they raise their priority within the session.

@@ -1,7 +1,9 @@
 package io.isoproof.systemtests.audit;
 
 import io.isoproof.run.log.MetricsSample;
+import io.isoproof.run.state.RunStatus;
 import io.isoproof.systemtests.IsoproofProcess;
+import io.isoproof.systemtests.LoopDevices;
 import io.isoproof.systemtests.ReferenceWrapperPlugin;
 import io.isoproof.systemtests.TestRun;
 import java.nio.file.Files;
@@ -9,6 +11,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A local run of the reference store under faults, with client journals and a {@link
@@ -21,8 +25,10 @@ final class AuditedRun implements AutoCloseable {
   static final Duration FAULT_PERIOD = Duration.ofSeconds(4);
 
   private static final int NODE_COUNT = 3;
+  private static final int RATE = Integer.getInteger("isoproof.audit.rate", 1_000);
 
-  private final Path journalDirectory;
+  private final SharedFiles sharedFiles;
+  private final List<String> commandOptions;
   private final TestRun run;
   private final RunProcesses processes;
   private final RecorderDisks disks;
@@ -35,8 +41,13 @@ final class AuditedRun implements AutoCloseable {
 
   /** Starts {@code isoproof run} with the further command-line {@code options}. */
   AuditedRun(Path directory, long seed, int recorderCount, String... options) throws Exception {
-    journalDirectory = Files.createDirectory(directory.resolve("journals"));
-    int rate = Integer.getInteger("isoproof.audit.rate", 1_000);
+    sharedFiles =
+        new SharedFiles(Files.createDirectory(SharedFiles.resolveDirectory(directory)), "");
+    commandOptions =
+        Stream.of(options)
+            .filter(option -> option.matches("--set=database\\.[^=]*command.*"))
+            .toList();
+
     String testFile =
         """
       duration: 6h
@@ -61,17 +72,31 @@ final class AuditedRun implements AutoCloseable {
                 ReferenceWrapperPlugin.installPlugin(directory, JournalingPlugin.class),
                 NODE_COUNT,
                 JournalingPlugin.DIRECTORY_OPTION,
-                journalDirectory,
+                sharedFiles.directory(),
                 LOOKAHEAD,
-                rate);
+                RATE);
     run = new TestRun(directory.resolve("run"), testFile, options);
     processes = new RunProcesses(run);
     disks = new RecorderDisks(run.getDirectory(), recorderCount);
     injector = new FailureInjector(processes, disks, new Random(seed));
   }
 
+  /** Returns an option that replaces the single shape with the default rotation of shapes. */
+  static String formatRotationOption(int clusterCount) {
+    return "--set=workload={workers: %d, processes: %d, lookahead: %d, rate: %d}"
+        .formatted(
+            24 * clusterCount,
+            Math.max(3, clusterCount),
+            LOOKAHEAD,
+            RATE + 100 * (clusterCount - 1));
+  }
+
   TestRun getRun() {
     return run;
+  }
+
+  SharedFiles getSharedFiles() {
+    return sharedFiles;
   }
 
   RecorderDisks getDisks() {
@@ -84,23 +109,34 @@ final class AuditedRun implements AutoCloseable {
 
   /** Starts the observer as soon as the nodes exist, and waits for the first commits. */
   void awaitWorkload() throws Exception {
-    run.awaitStatus("the nodes have started", _ -> processes.findNodes().size() == NODE_COUNT);
-    observer = new FaultObserver(processes, disks);
+    awaitWorkload(NODE_COUNT);
+  }
+
+  /**
+   * Like {@link #awaitWorkload()}, if the options give all clusters {@code nodeCount} nodes in
+   * total.
+   */
+  void awaitWorkload(int nodeCount) throws Exception {
+    run.awaitStatus("the nodes have started", _ -> processes.findNodes().size() == nodeCount);
+    observer =
+        new FaultObserver(
+            processes, disks, sharedFiles, processes.findSupervisor().stream().limit(1).toList());
     awaitRecovery();
   }
 
   /** Waits for a new sample with commits in which every recorder has caught up. */
   void awaitRecovery() throws Exception {
+    run.awaitStatus("all recorders are active and transactions commit", createRecoveryCondition());
+  }
+
+  static Predicate<RunStatus> createRecoveryCondition() {
     // A sample may repeat the recorders' states from a poll with a timeout of 2 s.
     long earliestMillis = System.currentTimeMillis() + 2_500;
-    run.awaitStatus(
-        "all recorders are active and transactions commit",
-        status ->
-            status.sample() != null
-                && status.sample().timeMillis() > earliestMillis
-                && status.sample().okCount() > 10
-                && status.sample().recorders().stream()
-                    .allMatch(MetricsSample.RecorderHealth::active));
+    return status ->
+        status.sample() != null
+            && status.sample().timeMillis() > earliestMillis
+            && status.sample().okCount() > 10
+            && status.sample().recorders().stream().allMatch(MetricsSample.RecorderHealth::active);
   }
 
   /**
@@ -116,7 +152,7 @@ final class AuditedRun implements AutoCloseable {
   void awaitCallCount(int count) throws Exception {
     IsoproofProcess.waitUntil(
         "the clients made " + count + " calls",
-        () -> ClientJournal.readCalls(journalDirectory).size() >= count);
+        () -> ClientJournal.readCalls(sharedFiles.listFiles()).size() >= count);
   }
 
   List<FaultObservation> stopObserving() throws Exception {
@@ -130,12 +166,31 @@ final class AuditedRun implements AutoCloseable {
         run.getDirectory(),
         disks.listNames(),
         stopObserving(),
-        ClientJournal.readCalls(journalDirectory),
+        ClientJournal.readCalls(sharedFiles.listFiles()),
         HistoryEntry.readEntries(run.getDirectory()));
   }
 
+  /** Runs {@code isoproof heal} with the run's fault commands, which the run does not store. */
+  IsoproofProcess.Result runHeal(String... options) throws Exception {
+    ProcessBuilder builder = IsoproofProcess.createBuilder("heal", run.getDirectory());
+    builder.command().addAll(commandOptions);
+    builder.command().addAll(List.of(options));
+    try (IsoproofProcess process = TestRun.startMarkedProcess(run.getDirectory(), builder)) {
+      return process.awaitResult();
+    }
+  }
+
+  /** A failed test can leave a frozen volume, whose node does not die of SIGKILL. */
   @Override
   public void close() throws Exception {
+    if (Files.exists(run.getDirectory().resolve("volumes"))
+        && !LoopDevices.listDevices(run.getDirectory()).isEmpty()) {
+      if (!processes.findProcesses("cli.Main").isEmpty()) {
+        run.killHarness();
+      }
+      runHeal("--clean-up-only");
+    }
+
     run.close();
   }
 }

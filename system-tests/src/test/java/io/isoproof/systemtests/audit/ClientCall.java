@@ -17,6 +17,8 @@ record ClientCall(
     long endNanos,
     String outcome,
     List<Operation> operations) {
+  static final String AGENT_PREFIX = "agent-";
+
   String formatId() {
     return formatWorkerId() + "/" + startNanos;
   }
@@ -28,6 +30,11 @@ record ClientCall(
   /** Each commit probe is a process of its own, although one thread runs them all. */
   boolean isCommitProbe() {
     return workerId < 0;
+  }
+
+  /** An agent tests replication around a membership fault. Those calls are not in the history. */
+  boolean isReplicationProbe() {
+    return processId.startsWith(AGENT_PREFIX);
   }
 
   boolean hasCommitted() {

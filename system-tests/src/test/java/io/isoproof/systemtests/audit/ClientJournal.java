@@ -19,13 +19,17 @@ import java.util.Map;
  * Lines are not buffered, so they survive SIGKILL. Thread-safe.
  */
 final class ClientJournal {
-  private final String processId = ProcessHandle.current().pid() + "-" + System.nanoTime();
+  private final String processId =
+      (System.getProperty("sun.java.command").contains("Main agent") ? ClientCall.AGENT_PREFIX : "")
+          + ProcessHandle.current().pid()
+          + "-"
+          + System.nanoTime();
   private final OutputStream output;
 
-  ClientJournal(Path directory) {
+  ClientJournal(Path pathPrefix) {
     try {
       // Unlike a file channel, this stream stays open when a worker is interrupted.
-      output = new FileOutputStream(directory.resolve(processId + ".jsonl").toFile());
+      output = new FileOutputStream(pathPrefix + "." + processId + ".jsonl");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -39,12 +43,10 @@ final class ClientJournal {
     output.write((Json.MAPPER.writeValueAsString(call) + "\n").getBytes(UTF_8));
   }
 
-  /**
-   * Returns the last state of each call in the journals under {@code directory}, in start order.
-   */
-  static List<ClientCall> readCalls(Path directory) throws IOException {
+  /** Returns the last state of each call in the journals among {@code files}, in start order. */
+  static List<ClientCall> readCalls(List<Path> files) throws IOException {
     Map<String, ClientCall> callsById = new HashMap<>();
-    for (Path file : Directories.listFiles(directory)) {
+    for (Path file : files.stream().filter(path -> path.toString().endsWith(".jsonl")).toList()) {
       String text = Files.readString(file);
       for (String line : text.substring(0, text.lastIndexOf('\n') + 1).lines().toList()) {
         ClientCall call = Json.MAPPER.readValue(line, ClientCall.class);

@@ -20,6 +20,7 @@ final class DigestCalls {
   private final Map<String, List<ClientCall>> callsByWorker;
   private final Set<String> pairedIds = new HashSet<>();
   private final Map<Long, String> workersByProcess = new HashMap<>();
+  private final Map<String, String> processIdsByStream = new HashMap<>();
   private final List<HistoryEntry> entries;
 
   /** Takes {@code calls} in start order and {@code entries} in rank order. */
@@ -31,6 +32,7 @@ final class DigestCalls {
       if (call != null) {
         pairedIds.add(entry.callId());
         workersByProcess.put(entry.process(), call.formatWorkerId());
+        processIdsByStream.put(parseStream(entry), call.processId());
       }
     }
     this.entries = entries.stream().map(this::pairDigest).toList();
@@ -58,6 +60,11 @@ final class DigestCalls {
     String knownWorker = workersByProcess.get(entry.process());
     for (String worker : knownWorker == null ? callsByWorker.keySet() : Set.of(knownWorker)) {
       List<ClientCall> calls = callsByWorker.get(worker);
+      // The readers of different nodes return equal lists.
+      String processId = calls.getFirst().processId();
+      if (!processIdsByStream.getOrDefault(parseStream(entry), processId).equals(processId)) {
+        continue;
+      }
       for (int start = 0; start < calls.size(); start++) {
         int length = matchPrefix(calls.subList(start, calls.size()), entry.operations());
         if (length > 0) {
@@ -143,6 +150,10 @@ final class DigestCalls {
         held.forEach(call -> callsById.remove(call.formatId()));
       }
     }
+  }
+
+  private static String parseStream(HistoryEntry entry) {
+    return entry.id().split(":", -1)[0];
   }
 
   private boolean isUnpairedRead(ClientCall call) {

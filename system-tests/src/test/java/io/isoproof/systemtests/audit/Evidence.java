@@ -3,6 +3,7 @@ package io.isoproof.systemtests.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.isoproof.core.storage.DurableFiles;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.transport.Json;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
 /** What an {@link AuditedRun} left, with the assertions of each promise. Immutable. */
 final class Evidence {
   private static final int MAX_SHOWN_VIOLATION_COUNT = 5;
+  private static final int MAX_SHOWN_LENGTH = 1_500;
 
   private final Path runDirectory;
   private final List<String> recorderNames;
@@ -37,16 +39,20 @@ final class Evidence {
     this.runDirectory = runDirectory;
     this.recorderNames = recorderNames;
     this.observations = observations;
-    this.calls = calls;
+    this.calls = calls.stream().filter(call -> !call.isReplicationProbe()).toList();
     this.entries = entries;
-    history = new HistoryAudit(calls, entries);
+    history = new HistoryAudit(this.calls, entries);
+  }
+
+  void verifyHistory() {
+    verifyHistory(AuditedRun.LOOKAHEAD);
   }
 
   /** Verifies P1, P2 and P3. */
-  void verifyHistory() {
+  void verifyHistory(int maxLookahead) {
     assertThat(calls.stream().filter(ClientCall::hasCommitted).count()).isGreaterThan(100);
     assertNoViolation("P1", history.findLostInvocations());
-    assertNoViolation("P1", history.findLostCompletions(AuditedRun.LOOKAHEAD));
+    assertNoViolation("P1", history.findLostCompletions(maxLookahead));
     assertNoViolation("P1", history.findDroppedCompletions());
     assertNoViolation("P2", history.findWrongCompletions());
     assertNoViolation("P2", history.findFalseProcessOrder());
@@ -102,6 +108,63 @@ final class Evidence {
     assertNoViolation("P4", faults.findOpenFaults());
   }
 
+  /**
+   * Verifies the reported times and effects of the faults, and returns the faults that were
+   * observed. This needs an observer that polls at least once a second.
+   */
+  List<JsonNode> verifyFaultReports() throws IOException {
+    FaultAudit faults = new FaultAudit(observations, readResults().get("faults"));
+    long offsetMillis = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+    long endNanos =
+        history.streamSweepCalls().mapToLong(ClientCall::startNanos).max().orElseThrow();
+    assertNoViolation("P4", faults.findEffectsAfterHeal(endNanos, offsetMillis));
+    assertNoViolation("coverage", faults.findUnobservedFaults(offsetMillis));
+    return faults.listObservedFaults(offsetMillis);
+  }
+
+  /** Verifies that the workload had each kind of query, missing rows, and a long transaction. */
+  void verifyRotation() throws IOException {
+    List<Operation> queries =
+        calls.stream()
+            .filter(ClientCall::hasCommitted)
+            .flatMap(call -> call.operations().stream())
+            .filter(operation -> operation.query() != null)
+            .toList();
+    assertThat(queries.stream().map(Operation::query).distinct())
+        .containsExactlyInAnyOrder("key-range", "secondary-index");
+    assertThat(queries.stream().filter(Operation::isMissingRow).count()).isPositive();
+    assertThat(
+            readResults()
+                .at("/workload/shapes")
+                .valueStream()
+                .filter(shape -> shape.get("ok-count").asLong() > 0)
+                .map(shape -> shape.get("name").asText()))
+        .containsExactlyInAnyOrder("standard", "hot", "observer", "index", "random", "long");
+  }
+
+  /** Verifies the counts, the incidents and each cluster's outcome in {@code results.json}. */
+  void verifyResults() throws IOException {
+    List<ClientCall> sweepCalls = history.streamSweepCalls().toList();
+    ResultsAudit results =
+        new ResultsAudit(readResults(), entries, history.listRecordedCalls(), sweepCalls);
+    System.out.println("Anomalies in the journals: " + results.getJournalCounts());
+    assertNoViolation("statistics", results.findWrongTransactionCounts());
+    assertNoViolation("verdicts", results.findWrongOutcomes());
+    assertNoViolation("anomaly counts", results.findWrongAnomalyCounts());
+    assertNoViolation("convergence", results.findUnreadNodes());
+    assertNoViolation("incidents", results.findWrongIncidents());
+  }
+
+  /** Returns the IDs of the processes that made calls only in the final sweep, as readers do. */
+  Set<String> listSweepOnlyProcesses() {
+    Set<String> processIds =
+        history.streamSweepCalls().map(ClientCall::processId).collect(Collectors.toSet());
+    calls.stream()
+        .filter(call -> call.operations().stream().anyMatch(Operation::append))
+        .forEach(call -> processIds.remove(call.processId()));
+    return processIds;
+  }
+
   /** Verifies P5 for each anomaly. There must be one. */
   void verifyProofs() throws Exception {
     JsonNode results = readResults();
@@ -132,14 +195,7 @@ final class Evidence {
   /** Verifies P5 for gaps: checks a single copy without its largest segment. */
   void verifyGapIsUnknown() throws Exception {
     Path damagedRun = copyRecorders(List.of(recorderNames.getFirst()));
-    Path segment =
-        Collections.max(
-            Directories.listFiles(damagedRun.resolve("recorders").resolve(recorderNames.getFirst()))
-                .stream()
-                .filter(file -> file.toString().endsWith(".segment"))
-                .toList(),
-            Comparator.comparingLong(file -> file.toFile().length()));
-    Files.delete(segment);
+    deleteLargestSegment(damagedRun);
     IsoproofProcess.Result check =
         IsoproofProcess.runCommand(runDirectory.getParent(), "check", damagedRun, "--output=json");
     assertThat(check.exitCode()).as("%s", check).isEqualTo(2);
@@ -148,6 +204,23 @@ final class Evidence {
     assertThat(results.get("anomaly-types"))
         .map(JsonNode::asText)
         .doesNotContain("lost-write", "garbage-read");
+  }
+
+  /** Leaves {@code runDirectory} with the first recorder's copy, without its largest segment. */
+  static void deleteLargestSegment(Path runDirectory) throws IOException {
+    List<Path> copies =
+        Directories.listFiles(runDirectory.resolve("recorders")).stream()
+            .filter(Files::isDirectory)
+            .toList();
+    for (Path copy : copies.subList(1, copies.size())) {
+      DurableFiles.deleteRecursively(copy);
+    }
+    Files.delete(
+        Collections.max(
+            Directories.listFiles(copies.getFirst()).stream()
+                .filter(file -> file.toString().endsWith(".segment"))
+                .toList(),
+            Comparator.comparingLong(file -> file.toFile().length())));
   }
 
   private Path copyRecorders(List<String> names) throws IOException {
@@ -159,7 +232,7 @@ final class Evidence {
     return copy;
   }
 
-  private JsonNode readResults() throws IOException {
+  JsonNode readResults() throws IOException {
     return Json.MAPPER.readTree(runDirectory.resolve("results.json").toFile());
   }
 
@@ -170,7 +243,10 @@ final class Evidence {
   }
 
   private static void assertNoViolation(String promise, List<String> violations) {
-    assertThat(violations.stream().limit(MAX_SHOWN_VIOLATION_COUNT))
+    assertThat(
+            violations.stream()
+                .limit(MAX_SHOWN_VIOLATION_COUNT)
+                .map(text -> text.substring(0, Math.min(text.length(), MAX_SHOWN_LENGTH))))
         .as("%s has %d violations", promise, violations.size())
         .isEmpty();
   }

@@ -1,8 +1,10 @@
 package io.isoproof.systemtests.audit;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.systemtests.TestRun;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,8 +54,7 @@ final class FailureInjector {
       case KILL_RECORDER_MINORITY -> killProcesses(findRecorders(minority));
       case KILL_ALL_RECORDERS -> killProcesses(findRecorders(names));
       case PAUSE_RECORDER_MINORITY -> pauseProcesses(findRecorders(minority));
-      case PAUSE_RECORDER_MAJORITY ->
-          pauseMajority(names.subList(minority.size(), names.size()), minority);
+      case PAUSE_RECORDER_MAJORITY -> pauseMajority(names, AuditedRun.FAULT_PERIOD.plusSeconds(1));
       case ERASE_RECORDER_MINORITY -> eraseRecorders(minority);
       case ROLL_BACK_RECORDER_MINORITY -> rollBackRecorders(minority);
       case KILL_WORKER -> killProcesses(chooseWorker());
@@ -66,17 +67,32 @@ final class FailureInjector {
     }
   }
 
+  /** Wall-clock times between which no majority of the recorders could acknowledge. */
+  record Outage(long startMillis, long endMillis) {
+    /**
+     * An intent is logged 2 s ahead, so a fault that is due sooner may be applied in the outage.
+     */
+    boolean containsDueTime(JsonNode fault) {
+      long dueMillis = fault.at("/timing/scheduled-at-millis").asLong();
+      return startMillis + 2_000 < dueMillis && dueMillis + 1_000 < endMillis;
+    }
+  }
+
   /**
-   * Pauses {@code majority} for longer than a fault period. Then destroys everything that only a
-   * worker, {@code minority} and the sockets hold, so that acting on an unacknowledged record
-   * shows.
+   * Pauses the last majority of {@code names} for {@code duration}. Then destroys everything that
+   * only a worker, the other recorders and the sockets hold, so that acting on an unacknowledged
+   * record shows.
    */
-  private void pauseMajority(List<String> majority, List<String> minority) throws Exception {
-    List<ProcessHandle> paused = stopProcesses(findRecorders(majority));
-    Thread.sleep(AuditedRun.FAULT_PERIOD.plusSeconds(1));
+  Outage pauseMajority(List<String> names, Duration duration) throws Exception {
+    List<ProcessHandle> paused =
+        stopProcesses(findRecorders(names.subList(names.size() / 2, names.size())));
+    long startMillis = System.currentTimeMillis();
+    Thread.sleep(duration);
     killProcesses(chooseWorker());
-    eraseRecorders(minority);
+    eraseRecorders(names.subList(0, names.size() / 2));
+    Outage outage = new Outage(startMillis, System.currentTimeMillis());
     killProcesses(paused);
+    return outage;
   }
 
   private void eraseRecorders(List<String> names) throws Exception {

@@ -10,6 +10,11 @@ import org.junit.jupiter.api.Test;
 /** Shows that each check of {@link FaultAudit} accepts a true log and rejects a false one. */
 class FaultAuditTest {
   private static final String HEALED = "\"state\": \"healed\"";
+  private static final String TIMES =
+      """
+      "effective": true, "detail": null, "intended-at-millis": 1000, "applied-at-millis": 3000,
+      "healed-at-millis": 5000
+      """;
   private static final String STUCK = "\"state\": \"stuck\", \"undo-command\": \"kill -CONT 1234\"";
 
   @Test
@@ -36,6 +41,19 @@ class FaultAuditTest {
     assertThat(createAudit("n1", 3, STUCK).findOpenFaults()).isEmpty();
     assertThat(createAudit("n1", 3, "\"state\": \"stuck\"").findOpenFaults()).hasSize(1);
     assertThat(createAudit("n1", 3, "\"state\": \"applied\"").findOpenFaults()).hasSize(1);
+  }
+
+  @Test
+  void reportsAnEffectThatOutlastsItsReportedHeal() throws IOException {
+    FaultAudit audit = createAudit("n1", 3, TIMES);
+    assertThat(audit.findEffectsAfterHeal(99, 4_000)).isEmpty();
+    assertThat(audit.findEffectsAfterHeal(99, 6_000)).hasSize(1);
+  }
+
+  @Test
+  void reportsAnEffectiveFaultThatWasNotObserved() throws IOException {
+    assertThat(createAudit("n1", 3, TIMES).findUnobservedFaults(4_000)).isEmpty();
+    assertThat(createAudit("n2", 3, TIMES).findUnobservedFaults(4_000)).hasSize(1);
   }
 
   /** Reports a pause of n1, and observes {@code stoppedNode} stopped from time 10 to time 20. */

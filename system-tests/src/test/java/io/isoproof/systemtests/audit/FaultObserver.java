@@ -3,12 +3,10 @@ package io.isoproof.systemtests.audit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.isoproof.systemtests.TestRun;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,54 +19,68 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Polls the kernel for the states of a run's nodes and for the packet filter in its namespace. When
- * an effect appears, it reads the recorders' disks for the intent. Its own thread owns the state
- * until {@link #stopObserving} returns.
+ * Polls the kernel for the states of a run's nodes and volumes, and for its packet filters. When an
+ * effect appears, it reads the recorders' disks for the intent. Its own thread owns the state until
+ * {@link #stopObserving} returns.
  */
 final class FaultObserver {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final String LIST_RULES =
       "PATH=$PATH:/usr/sbin:/sbin; ip rule; if command -v nft; then nft list ruleset; fi";
-  private static final Pattern NFTABLES_RULE = Pattern.compile("@fault_(\\d+)_lease.* drop");
+  private static final Pattern NFTABLES_RULE = Pattern.compile("@fault_(\\d+)_lease.* (drop|goto)");
   private static final Pattern ROUTING_RULE = Pattern.compile("(?m)^(\\d+):.* lookup 100");
 
   private final RunProcesses processes;
   private final RecorderDisks disks;
-  private final ProcessHandle supervisor;
-  private final List<String> listRulesCommand = new ArrayList<>();
+  private final SharedFiles sharedFiles;
+  private final List<ProcessHandle> namespaceOwners;
+  private final List<List<String>> listRulesCommands = new ArrayList<>();
+  private final Map<String, ProcessHandle> killedNodes = new ConcurrentHashMap<>();
   private final Map<String, ProcessHandle> nodes;
+  private final VolumeObserver volumes;
   private final Set<FaultEffect.Kind> seenKinds = ConcurrentHashMap.newKeySet();
   private final Map<FaultEffect, Integer> activeIndexes = new HashMap<>();
   private final List<FaultObservation> observations = new ArrayList<>();
   private final FutureTask<List<FaultObservation>> task = new FutureTask<>(this::pollEffects);
   private volatile boolean stopRequested;
 
-  /** Starts to observe. All nodes must be running. */
-  FaultObserver(RunProcesses processes, RecorderDisks disks)
+  /**
+   * Starts to observe. All nodes must be running.
+   *
+   * @param namespaceOwners one process in each network namespace that can get rules
+   */
+  FaultObserver(
+      RunProcesses processes,
+      RecorderDisks disks,
+      SharedFiles sharedFiles,
+      List<ProcessHandle> namespaceOwners)
       throws IOException, InterruptedException {
     this.processes = processes;
     this.disks = disks;
-    nodes = processes.findNodes();
-    assumeTrue(
-        !processes.findSupervisor().isEmpty(), "the audit needs a private network namespace");
-    supervisor = processes.findSupervisor().getFirst();
-    Collections.addAll(listRulesCommand, "nsenter", "--target=" + supervisor.pid(), "--net");
-    boolean userNamespace =
-        !Files.isSameFile(
-            Path.of("/proc/self/ns/user"), Path.of("/proc/" + supervisor.pid(), "ns/user"));
-    if (userNamespace) {
-      Collections.addAll(listRulesCommand, "--user", "--preserve-credentials");
+    this.sharedFiles = sharedFiles;
+    this.namespaceOwners = namespaceOwners;
+    nodes = new ConcurrentHashMap<>(processes.findNodes());
+    assumeTrue(!namespaceOwners.isEmpty(), "the audit needs a private network namespace");
+    volumes = new VolumeObserver(nodes, namespaceOwners);
+    for (ProcessHandle owner : namespaceOwners) {
+      List<String> command = TestRun.createEnterCommand(owner.pid(), "sh", "-c", LIST_RULES);
+      assumeTrue(
+          new ProcessBuilder(command).start().waitFor() == 0 || !command.contains("--user"),
+          "listing nftables rules needs root, or unshare --map-root-user");
+      listRulesCommands.add(command);
     }
-    Collections.addAll(listRulesCommand, "sh", "-c", LIST_RULES);
-    assumeTrue(
-        new ProcessBuilder(listRulesCommand).start().waitFor() == 0 || !userNamespace,
-        "listing nftables rules needs root, or unshare --map-root-user");
     Thread.ofPlatform().daemon().name("fault-observer").start(task);
   }
 
   /** Any thread may call this. */
   boolean hasSeenEachKind() {
-    return seenKinds.size() == FaultEffect.Kind.values().length;
+    return seenKinds.containsAll(
+        Set.of(FaultEffect.Kind.DOWN, FaultEffect.Kind.STOPPED, FaultEffect.Kind.FILTERED));
+  }
+
+  /** Ignores the states of the nodes {@code names} until they have new processes. Thread-safe. */
+  void ignoreNodes(List<String> names) {
+    names.forEach(name -> killedNodes.put(name, nodes.get(name)));
   }
 
   List<FaultObservation> stopObserving() throws InterruptedException, ExecutionException {
@@ -77,11 +89,16 @@ final class FaultObserver {
   }
 
   private List<FaultObservation> pollEffects() throws IOException, InterruptedException {
-    while (!stopRequested && supervisor.isAlive()) {
+    while (!stopRequested && namespaceOwners.getFirst().isAlive()) {
       long startMillis = System.currentTimeMillis();
       long startNanos = System.nanoTime();
-      Set<FaultEffect> effects = new HashSet<>(readFilterEffects());
+      Set<FaultEffect> effects = new HashSet<>();
+      for (List<String> command : listRulesCommands) {
+        effects.addAll(readFilterEffects(command));
+      }
       effects.addAll(readProcessEffects());
+      effects.addAll(volumes.readEffects(nodes));
+      effects.addAll(MarkingFault.readEffects(sharedFiles.listFiles()));
       long endNanos = System.nanoTime();
       activeIndexes.keySet().retainAll(effects);
       for (FaultEffect effect : effects) {
@@ -106,6 +123,9 @@ final class FaultObserver {
     List<FaultEffect> effects = new ArrayList<>();
     nodes.forEach(
         (name, node) -> {
+          if (node.equals(killedNodes.get(name))) {
+            return;
+          }
           switch (RunProcesses.readState(node)) {
             case 'T' -> effects.add(new FaultEffect(FaultEffect.Kind.STOPPED, name));
             case 'Z', 'X' -> effects.add(new FaultEffect(FaultEffect.Kind.DOWN, name));
@@ -115,8 +135,9 @@ final class FaultObserver {
     return effects;
   }
 
-  private List<FaultEffect> readFilterEffects() throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(listRulesCommand).redirectErrorStream(true).start();
+  private List<FaultEffect> readFilterEffects(List<String> command)
+      throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String rules = new String(process.getInputStream().readAllBytes(), UTF_8);
     process.waitFor();
     return Stream.concat(

@@ -203,6 +203,23 @@ final class HistoryAudit {
     return streamMatchedEntries().filter(HistoryEntry::sweep).map(this::getCall);
   }
 
+  /** Returns the calls, without an outcome where the history has no completion. */
+  List<ClientCall> listRecordedCalls() {
+    return calls.stream()
+        .map(
+            call ->
+                hasCompletion(call)
+                    ? call
+                    : new ClientCall(
+                        call.processId(),
+                        call.workerId(),
+                        call.startNanos(),
+                        Long.MAX_VALUE,
+                        null,
+                        call.operations()))
+        .toList();
+  }
+
   Map<String, ClientCall> getCallsById() {
     return callsById;
   }

@@ -8,6 +8,7 @@ import io.isoproof.history.run.RunHistory;
 import io.isoproof.systemtests.IsoproofProcess;
 import io.isoproof.transport.Json;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,12 +74,24 @@ record HistoryEntry(
         line.get("type").asText(),
         line.has("isoproof"),
         line.path("node").asText(),
-        line.get("value")
-            .valueStream()
-            .map(fields -> Operation.parseOperation(fields.get(0), fields.get(1), fields.get(2)))
-            .toList(),
+        parseOperations(line),
         invocationLine,
         completionLine);
+  }
+
+  private static List<Operation> parseOperations(JsonNode line) {
+    List<Operation> operations = new ArrayList<>();
+    for (JsonNode fields : line.get("value")) {
+      operations.add(Operation.parseOperation(fields.get(0), fields.get(1), fields.get(2)));
+    }
+    Map.of("by-range", "key-range", "by-index", "secondary-index")
+        .forEach(
+            (field, pattern) -> {
+              for (JsonNode index : line.path(field)) {
+                operations.set(index.asInt(), operations.get(index.asInt()).withQuery(pattern));
+              }
+            });
+    return operations;
   }
 
   private static Map<String, Long> readProcesses(Path runDirectory) {

@@ -2,6 +2,7 @@ package io.isoproof.systemtests.audit;
 
 import io.isoproof.api.Client;
 import io.isoproof.api.ErrorOutcome;
+import io.isoproof.api.ListScan;
 import io.isoproof.api.MicroOperation;
 import io.isoproof.api.Transaction;
 import io.isoproof.benchmarks.forwarding.ForwardingClient;
@@ -11,10 +12,33 @@ import java.io.IOException;
 record JournalingClient(Client delegate, ClientJournal journal) implements ForwardingClient {
   @Override
   public void executeTransaction(Transaction transaction) throws Exception {
+    journalCall(transaction, () -> delegate.executeTransaction(transaction));
+  }
+
+  @Override
+  public void scanLists(ListScan scan) throws Exception {
+    journalCall(
+        scan.getTransaction(), () -> delegate.scanLists(ForwardingClient.createDecodingScan(scan)));
+  }
+
+  @Override
+  public int getMaxScanKeyCount() {
+    return delegate.getMaxScanKeyCount();
+  }
+
+  private interface DelegateCall {
+    void run() throws Exception;
+  }
+
+  private void journalCall(Transaction transaction, DelegateCall call) throws Exception {
+    if (ForwardingClient.isIndexComparison(transaction)) {
+      call.run();
+      return;
+    }
     long startNanos = System.nanoTime();
     appendCall(transaction, startNanos, null);
     try {
-      delegate.executeTransaction(transaction);
+      call.run();
     } catch (Exception e) {
       boolean failed = classifyError(e, transaction) == ErrorOutcome.FAILED;
       appendCall(transaction, startNanos, failed ? "fail" : "info");
@@ -46,7 +70,10 @@ record JournalingClient(Client delegate, ClientJournal journal) implements Forwa
   private static Operation convertOperation(MicroOperation operation) {
     return switch (operation) {
       case MicroOperation.Append append -> Operation.createAppend(append.key(), append.value());
-      case MicroOperation.Read read -> Operation.createRead(read.key(), read.getResult());
+      case MicroOperation.Read read ->
+          Operation.createRead(read.key(), read.getResult())
+              .withQuery(
+                  read.getQuery() == null ? null : read.getQuery().getPattern().getKeyword());
     };
   }
 }

@@ -1,8 +1,14 @@
 package io.isoproof.systemtests.audit;
 
 import io.isoproof.api.Client;
+import io.isoproof.api.Cluster;
+import io.isoproof.api.Database;
+import io.isoproof.api.NodeFaultType;
 import io.isoproof.systemtests.ReferenceWrapperPlugin;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /**
@@ -18,8 +24,22 @@ public final class JournalingPlugin extends ReferenceWrapperPlugin {
   }
 
   @Override
-  protected UnaryOperator<Client> createClientWrapper(Path directory) {
-    ClientJournal journal = new ClientJournal(directory);
+  public List<NodeFaultType> getFaultTypes(Map<String, String> options) {
+    return loadReference().getFaultTypes(options).stream()
+        .<NodeFaultType>map(MarkingFault::new)
+        .toList();
+  }
+
+  @Override
+  public Database openDatabase(Cluster cluster) {
+    Map<String, String> options = new HashMap<>(cluster.options());
+    options.put(DIRECTORY_OPTION, SharedFiles.formatPathPrefix(cluster));
+    return super.openDatabase(new Cluster(cluster.runId(), cluster.nodes(), options));
+  }
+
+  @Override
+  protected UnaryOperator<Client> createClientWrapper(Path pathPrefix) {
+    ClientJournal journal = new ClientJournal(pathPrefix);
     return client -> new JournalingClient(client, journal);
   }
 }

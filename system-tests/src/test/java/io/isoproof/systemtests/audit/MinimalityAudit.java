@@ -30,6 +30,7 @@ final class MinimalityAudit {
   }
 
   private final JsonNode proof;
+  private final boolean hasPredicateEdge;
   private final Map<Long, QuotedTransaction> transactionsByRank = new HashMap<>();
   private final List<Edge> claimedEdges = new ArrayList<>();
   private final Set<Edge> derivedEdges = new LinkedHashSet<>();
@@ -41,9 +42,15 @@ final class MinimalityAudit {
       transactionsByRank.put(transaction.rank(), transaction);
     }
     for (JsonNode edge : proof.at("/claim/edges")) {
-      claimedEdges.add(
-          new Edge(edge.get("kind").asText(), edge.get("from").asLong(), edge.get("to").asLong()));
+      // A predicate edge has the class of the item edge whose name lacks the final p.
+      String kind = edge.get("kind").asText().replaceFirst("p$", "");
+      claimedEdges.add(new Edge(kind, edge.get("from").asLong(), edge.get("to").asLong()));
     }
+    hasPredicateEdge =
+        proof
+            .at("/claim/edges")
+            .valueStream()
+            .anyMatch(edge -> edge.get("kind").asText().endsWith("p"));
     deriveEdges();
   }
 
@@ -123,7 +130,10 @@ final class MinimalityAudit {
     List<Long> prefix =
         elements.stream().takeWhile(element -> !fromElements.contains(element)).toList();
     boolean observesFrom = prefix.size() < elements.size();
-    boolean antiDependency = from.listReads().contains(read) && !elements.containsAll(toElements);
+    boolean antiDependency =
+        from.listReads().contains(read)
+            && !elements.containsAll(toElements)
+            && (hasPredicateEdge || !read.isMissingRow());
     addEdgeIf(observesFrom && !prefix.containsAll(toElements), "ww", from, to);
     addEdgeIf(observesFrom && to.listReads().contains(read), "wr", from, to);
     addEdgeIf(antiDependency, "rw", from, to);

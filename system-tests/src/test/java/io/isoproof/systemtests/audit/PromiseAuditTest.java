@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Audits P1 to P5 while the database and the harness fail under load. See docs/guarantees.md. */
 class PromiseAuditTest {
   private static final int ROUND_COUNT = Integer.getInteger("isoproof.audit.rounds", 1);
-  private static final List<Failure> KILLS =
+  static final List<Failure> KILLS =
       List.of(
           Failure.KILL_RECORDER_MINORITY,
           Failure.KILL_ALL_RECORDERS,
@@ -45,7 +45,7 @@ class PromiseAuditTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void promisesHoldWhileEachRoleFails(long seed) throws Exception {
-    try (AuditedRun audit = new AuditedRun(directory, seed)) {
+    try (AuditedRun audit = new AuditedRun(directory, seed, AuditedRun.formatRotationOption(1))) {
       audit.awaitWorkload();
       injectFailures(
           audit,
@@ -178,7 +178,7 @@ class PromiseAuditTest {
     }
   }
 
-  private static void injectFailures(AuditedRun audit, Random random, List<Failure> failures)
+  static void injectFailures(AuditedRun audit, Random random, List<Failure> failures)
       throws Exception {
     List<Failure> shuffled = new ArrayList<>(failures);
     Collections.shuffle(shuffled, random);
@@ -188,7 +188,7 @@ class PromiseAuditTest {
     }
   }
 
-  private static void verifyPromises(Evidence evidence) throws Exception {
+  static void verifyPromises(Evidence evidence) throws Exception {
     evidence.verifyHistory();
     evidence.verifyMajorityOfCopies();
     evidence.verifySweep();

@@ -52,7 +52,8 @@ final class ProofAudit {
     ClientCall to = getCall(edge, "to");
     return switch (edge.get("kind").asText()) {
       case "ww" -> haveBothAppended(edge, from, to) && isOrderWitnessed(edge);
-      case "snapshot-ww" -> haveBothAppended(edge, from, to) && hasDependency("rw", from, to);
+      case "snapshot-ww", "snapshot-wwp" ->
+          haveBothAppended(edge, from, to) && hasDependency("rw", from, to);
       case String kind -> hasDependency(kind, from, to);
     };
   }
@@ -63,7 +64,7 @@ final class ProofAudit {
       case "realtime" -> endedBefore;
       case "process" -> endedBefore && from.formatWorkerId().equals(to.formatWorkerId());
       case "wr" -> streamVisibility(from, to).anyMatch(visible -> visible);
-      case "rw" -> streamVisibility(to, from).anyMatch(visible -> !visible);
+      case "rw", "rwp" -> streamVisibility(to, from).anyMatch(visible -> !visible);
       default -> false;
     };
   }

@@ -23,9 +23,10 @@ record QuotedTransaction(
         .map(
             fields ->
                 Operation.parseOperation(
-                    fields.get("kind"),
-                    fields.get("key"),
-                    fields.get(fields.has("element") ? "element" : "elements")))
+                        fields.get("kind"),
+                        fields.get("key"),
+                        fields.get(fields.has("element") ? "element" : "elements"))
+                    .withQuery(fields.path("query").textValue()))
         .toList();
   }
 

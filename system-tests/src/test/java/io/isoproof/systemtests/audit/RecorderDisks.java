@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -22,13 +23,20 @@ import java.util.stream.IntStream;
  * Replaces the directories of a running test's recorders, and reads faults from them. Thread-safe.
  */
 final class RecorderDisks {
-  private final Path runDirectory;
+  private final Path scratchDirectory;
+  private final Function<String, Path> runDirectoryByRecorder;
   private final Map<String, Map<Integer, JsonNode>> faultsByRecorder = new TreeMap<>();
   private final Map<Integer, Long> healMillisByFault = new HashMap<>();
   private final Set<Path> scannedSegments = new HashSet<>();
 
   RecorderDisks(Path runDirectory, int recorderCount) {
-    this.runDirectory = runDirectory;
+    this(runDirectory.getParent(), _ -> runDirectory, recorderCount);
+  }
+
+  RecorderDisks(
+      Path scratchDirectory, Function<String, Path> runDirectoryByRecorder, int recorderCount) {
+    this.scratchDirectory = scratchDirectory;
+    this.runDirectoryByRecorder = runDirectoryByRecorder;
     IntStream.rangeClosed(1, recorderCount)
         .forEach(number -> faultsByRecorder.put("r" + number, new HashMap<>()));
   }
@@ -38,11 +46,11 @@ final class RecorderDisks {
   }
 
   Path resolveDirectory(String name) {
-    return runDirectory.resolve("recorders").resolve(name);
+    return runDirectoryByRecorder.apply(name).resolve("recorders").resolve(name);
   }
 
   Path createEmptyDisk() throws IOException {
-    return Files.createTempDirectory(runDirectory.getParent(), "disk");
+    return Files.createTempDirectory(scratchDirectory, "disk");
   }
 
   /**
