@@ -98,6 +98,33 @@ for a search, and an older segment is searched as before. **Wrong guess** above:
 **What stands in the way of 2 s.** The JVM's start takes 0.5 s, and the compilers most of the 8 CPU seconds. In the export of two keys, a third of the other samples build the timeline from all clock samples of the run. That part grows with the
 run's duration, and the order of an export needs it. A timeline of the selected blocks alone would be sound, but was not built. A window also decodes each block with an append that it has read, and cold keys live for minutes.
 
+### Selecting a time range in parallel
+
+On a night, three keys took 3.9 s and a second 8.9 s. Profiles of 150 million generated transactions, on three overloaded cores:
+
+| Export | Shares of the samples |
+|---|---|
+| Three keys | The timeline of all clock samples 52%, and opening 3,582 segments 24% |
+| One second | Decoding blocks 32%, half of it the conversion of stamps; the search for observed appends 18%, with a hash lookup for each operation; formatting 8%. One thread read the blocks of the range |
+
+Now a block looks up each of its keys once, the range is read in parallel and skips the prefixes that its reads share, a block without an observed append is dropped before its times are converted, and a filtered export decodes on all cores instead of six.
+The four were timed only together. The outputs are equal.
+
+`bin/benchmark live --shapes default --transactions 48m --workers 2400 --streams 24 --rate 250000 --repeats 0`, alternately on 32 cores. The host was busy in the first round. Seconds, and CPU seconds in parentheses:
+
+| | Three keys | 2.4 s, with 953,000 transactions |
+|---|---|---|
+| Before | 3.4, 2.5, 2.4 (15, 14, 15) | 9.6, 5.8, 5.3 (36, 38, 37) |
+| After | 2.6, 2.3, 2.2 (26, 21, 22) | 11.1, 5.1, 4.4 (43, 49, 54) |
+| The same again | 2.4, 2.5, 2.5 (19, 19, 22) | 4.1, 5.0, 4.4 (51, 53, 50) |
+| With `-XX:-TieredCompilation` | 2.4, 2.5, 2.2 (20, 19, 19) | 4.2, 4.5, 4.0 (43, 42, 42) |
+| With only C1 | 2.6, 2.9, 2.5 (23, 19, 21) | 5.4, 5.6, 5.1 (49, 47, 48) |
+
+**The target of 2 s is missed, already at a seventh of a night.** The range gains about a fifth for a third more CPU time. The keys gain nothing beyond the noise, and also use more CPU time. On three cores the CPU time is unchanged, at 24 s, so the increase probably comes from
+more threads that run code which is not yet compiled. **Wrong guess:** that the lookups' 18% of the samples would show in the CPU time.
+
+What would reach the target is stored data that makes the work independent of the run's length: the timeline in the seal, and one index of the segments' bounds. A range also decodes every block with an append that it has read, up to five times, and writes about 300 bytes for each transaction.
+
 ## Import and check of EDN
 
 A million transactions in 339 MB, on five cores. CPU seconds, and wall seconds in parentheses:
@@ -115,3 +142,17 @@ The target of half is missed. On 7 cores or more, that file was already compiled
 
 A shift now replaces those two operations if a column's mask is contiguous. An import of 917,000 transactions in 407 MB went from 18.8, 18.2 and 18.1 to 16.5, 15.8 and 16.6 CPU seconds.
 Columns of bit fields still spend up to 16% there, and parsing has 34%, with no method above 6%.
+
+### Against the release
+
+A million transactions in 339 MB, alternately on a 32-core machine. User and system CPU seconds:
+
+| | `0c36e30` | Now | Ratio of the medians |
+|---|---|---|---|
+| `import`, 32 cores | 22.7, 21.9, 21.7 | 17.7, 16.9, 15.5 | 0.77 |
+| `import`, 5 cores | 18.5, 15.9, 16.4 | 13.7, 12.9, 13.6 | 0.83 |
+| `check`, 32 cores | 13.1, 11.5, 12.6 | 14.7, 12.0, 12.6 | 1.0 |
+| `check`, 5 cores | 9.8, 11.9, 11.3 | 9.4, 8.8, 7.6 | 0.78 |
+
+**Half is missed in every row.** An import's profile with C1 has parsing at 27%, the scratch blocks at 12% for writing and 12% for reading, encoding batches at 13%, and turning those into segments at 26%. No method has more than 6%. An import thus encodes each transaction three times.
+Writing segments directly from the parser's columns would save at most 35%, and needs a second encoder of the history format. It was not built.

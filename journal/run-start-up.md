@@ -57,3 +57,27 @@ took the monitor's class path. It now uses the class's resource URL.
 Both targets are missed. The start is a chain of five JVMs: the command, the supervisor, the coordinator, a recorder and a worker. By the times of their class loads, each spends about 0.25 s in picocli, whose classes are too old for
 an archive, and about 0.3 s in Jackson's introspection. The end has 0.4 s of healing and clock samples, 2.2 s of settling, 0.4 s of reads, 0.3 s to list incomplete keys, 0.2 s to stop the nodes, 0.3 s to seal and check, and 0.6 s to
 exit, half of which is the checker's JVM waiting for its threads.
+
+## The default run
+
+`bin/isoproof run`, 60 s with its faults and with the class archives, three times on a 32-core machine whose host was moderately busy. Seconds, from the times at which its lines were printed.
+
+| Stage | Took |
+|---|---|
+| The command, the supervisor and the coordinator, to the first line | 1.8; 1.5; 1.6 |
+| The agent, to the recorders' start | 1.2; 1.1; 1.1 |
+| Recorders and nodes | 2.3; 2.0; 1.8 |
+| Workers | 1.0; 1.1; 1.0 |
+| **To the workload** (target 4) | **6.3; 5.7; 5.5** |
+| Heal and settle | 2.6; 2.6; 2.6 |
+| Sweep, rereads and stop | 0.9; 0.7; 0.8 |
+| Seal and check | 0.3; 0.3; 0.3 |
+| From the verdict to the exit | 0.8; 0.8; 0.8 |
+| **From its end to the exit** (target 4) | **4.5; 4.5; 4.5** |
+
+Both are missed. Faults add nothing: runs of 2 s without them started after 5.5 to 5.8 s on that machine.
+
+**Tried, and not adopted:** `-Xrs -XX:+DisableAttachMechanism` for the live checker, so that SIGTERM ends it at once. In three alternating pairs of 2 s runs, the time from the verdict to the exit fell from 0.77, 0.77 and 0.74 s to 0.42, 0.43 and 0.46 s.
+That leaves 4.2 s. It also skips the JVM's clean-up of temporary files, and the tests of a checker's restart have not run with it.
+
+The start needs fewer JVMs in its chain, not faster ones: 2.7 s pass before the first recorder or node is launched.
