@@ -64,6 +64,21 @@ The first audit ran one shape without queries, three kinds of fault, one cluster
 
 Not checked: counts of cycles and by node; `max-rate` and `fault` of a declaration; a second bug that fires once; `clock-offset`, `upgrade` and `move-chunk`; real databases and external programs; relays; a recorder's replacement; a machine that stays lost; real reboots and a recorder's unsynced writes; the size of a delay or a bandwidth; whether a wipe emptied the directory; campaigns, `explain` and secrets. Other tests cover these.
 
+### Runs
+
+They shared 8 cores with other work, at a load average near 200, so the times are only hints. The whole command took 17 minutes there, with three tests at a time. Three of its 55 tests failed through errors of the audit, which are under "Wrong guesses". Each was repeated after its fix.
+
+| Scenario, with seed 1 | Calls | Observed effects | Failures of the harness |
+|---|---|---|---|
+| Concurrent faults of every kind | 82,252 | 49 | All 13 of `FailureInjector` |
+| No kind before a majority | 107,684 | 21 | Three outages of a majority, each with an erased minority and a killed worker |
+| Stuck fault | 20,120 | 4 | The agent, the coordinator |
+| `heal` after the kill | 19,454 | 9 | Every process of the harness |
+| Counts and outcomes | 100,326 | 16 | Six kinds of kill. The counts were equal: 2,204 `lost-write`, 595 `incompatible-order`, 420 `G1a`, 18 `internal` and 7 `lost-update` |
+| Known anomalies | 90,042 | 29 | The checker, a worker |
+| Cells without the root | 165,128 | 67 | The root, one destroyed and one disconnected machine, an outage of a majority, a rollback, two workers |
+| Cells with readers | 182,743 | 24 | An outage of a majority, and a worker in the sweep. 165 digests and 127 lost writes matched |
+
 ### Planted defects
 
 | Defect | Reported as |
@@ -89,3 +104,5 @@ No run lost data or gave a wrong outcome, count or proof.
 - A cell's observer started after the first sample, and missed the first two faults. It now starts when the nodes exist.
 - Digests were expected to be absent from `ok-count`. Each counts as one transaction.
 - Agents that were started without `setsid` starved the root and the test, because they raise their priority within the session.
+- A cluster with a deleted segment was expected to be `undecided`. It is `unknown` if that segment had its faults.
+- Faults of 18 s were expected to outlast a cell's outage. On the loaded machine the recorders took over 20 s to return, and the coordinator rightly applied none of the three. They now last 32 s.

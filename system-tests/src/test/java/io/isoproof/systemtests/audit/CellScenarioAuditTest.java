@@ -92,12 +92,12 @@ class CellScenarioAuditTest {
         workload: {workers: 48, processes: 4, rate: 2000, appends-per-key: 2}
         timeouts: {settle: 15s, reread: 3s}
         faults:
-          duration: 18s
+          duration: 32s
           schedule:
             - {at: 25s, kind: disk-stall, target: n1}
             - {at: 25s, kind: delay, target: n2}
             - {at: 25s, kind: user-impair}
-            - {at: 60s, duration: 1s, kind: power-loss, target: all}
+            - {at: 70s, duration: 1s, kind: power-loss, target: all}
         """;
     try (AuditedFleet fleet = new AuditedFleet(directory);
         TestRun root =
@@ -115,7 +115,7 @@ class CellScenarioAuditTest {
         recoveringCell.awaitStatus(
             root,
             "the power loss is over",
-            status -> status.elapsedMillis() > 80_000 && status.faults().isEmpty());
+            status -> status.elapsedMillis() > 85_000 && status.faults().isEmpty());
         recoveringCell.awaitRecovery(root);
       }
 
