@@ -202,3 +202,5 @@ One run each of a1447458, for 150 s with 25,500 workers, the default faults, and
 - The nodes used 41 cores, the workers 7.8, the tunnel 7.1, the agents 4.2 and the monitors 1.3. **Wrong guess:** that replication to eight followers was the nodes' cost. With five nodes in a cluster they still used 38 cores. The default faults restart a JVM in each cluster about every 10 s, and such a fault stayed open for 10 to 12 s.
 - The checker's core was again the limit of the verdict, in the rereads and the final check.
 - The independent count passed in both cells: none of 30 million witnessed calls was lost or altered.
+
+The same question is then asked of 16995813, which has fewer packets and a shorter start in the store, and `all-models: false`. If the two cells hold, the last question follows: do 500 machines run a million a second through the loss of 5% of them, and how long does the root wait for the verdict?
