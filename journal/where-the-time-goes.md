@@ -204,3 +204,7 @@ One run each of a1447458, for 150 s with 25,500 workers, the default faults, and
 - The independent count passed in both cells: none of 30 million witnessed calls was lost or altered.
 
 The same question is then asked of 16995813, which has fewer packets and a shorter start in the store, and `all-models: false`. If the two cells hold, the last question follows: do 500 machines run a million a second through the loss of 5% of them, and how long does the root wait for the verdict?
+
+## The last night on a fleet
+
+The question: no fleet night has run without a loss since the sweep was halved and stopped waiting for its readers. Does it now get its verdict in 15 s? And do the store's fewer packets raise the rate of 400 workers on a network?
