@@ -1,23 +1,27 @@
 # yaml-language-server: $schema=../docs/test-file.schema.json
-# 360 million transactions in 6 minutes on 500 machines with one core, which run as 8 cells.
+# Over a million transactions a second on 500 small machines, which run as 9 cells. Cluster 7 has a
+# rare bug, so the run is invalid and names it. Without cluster-options, the store is correct.
 #   once:             isoproof credentials examples/credentials
-#   on each machine:  isoproof agent --coordinator root-1:7000,root-2:7000 --credentials credentials --firewall
+#   on 498 machines:  isoproof agent --coordinator root-1:7000,root-2:7000 --credentials credentials --firewall
 #   on root-1:        isoproof run examples/cells.yaml
 #   on root-2:        isoproof run examples/cells.yaml --standby 1
 duration: 6m
 consistency-models: [snapshot-isolation]
+all-models: false # The verdicts of other models would delay a one-core checker by tens of seconds.
 
 fleet:
   coordinators: [root-1:7000, root-2:7000]
   credentials: credentials
-  agents: 500
+  agents: 498
 
 database:
   plugin: reference
   nodes: 9
-  clusters: 170
+  clusters: 171
   options: {read-concern: local}
+  cluster-options:
+    c7: {bug: lost-update, bug-probability: 1e-5}
 
 workload:
-  workers: 102000
-  rate: 1020000
+  workers: 102600
+  rate: 1100000

@@ -109,6 +109,7 @@ Each file has one decision: the problem, the options with their figures, and wha
 - [Commands are not stored with a run](command-text.md)
 - [Finding a plugin's mistakes](conformance.md)
 - [Reproducing the known bugs of real databases](real-databases.md)
+- [The hunt](hunt.md)
 - [Queries and pauses in the databases](database-queries.md)
 - [Galera stalls without a fault](galera-stall.md)
 - [Reference store: deliberate bugs](reference-bugs.md)

@@ -9,12 +9,8 @@ The README's [known issues](../README.md#known-issues) are the open bugs.
 - A killed or hung reader leaves up to 1,024 invocations without operations in the count of indeterminate transactions.
 - The reference store does not refuse a data directory in its former format.
 - A volume's file that another program first opens between the final stop and the run's end is printed as stuck, but is not in the outcome.
-- An `upgrade` step whose request dies with its agent is not repeated. `versions` shows that.
 - A live count of cycles can fall for a moment [during the final check](live-throughput.md). The result has the exact count.
 - `saturated: database` only means that a node's machine is 95% busy, also if other programs load it.
-- `UpgradeTest`, which kills the agent and the coordinator during a step, failed in 1 of 3 runs of CI: a node had the versions 7.0, 8.0 and 8.0. The run exited with 0. The cause is unknown; the agent's crash may have repeated a start.
-- A damaged `run.json` gives an error without the file's name.
-- An `upgrade` step that starts within milliseconds of a crash of its node gets no clean stop.
 - With `faults.concurrency`, a short run can be `unknown` because of skipped faults.
 - MongoDB once failed the conformance check `blocking` at a load average of about 120: 1 of 193 transactions was still blocked 4 s after its timeout and an interrupt. The cause is unknown.
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.

@@ -127,7 +127,7 @@ One run each on the same 97 one-core VMs: 34 clusters of nine nodes, 20,400 work
 |---|---|---|---|---|---|---|---|---|
 | One cell at 96fc4e71, 240 s | 182,000 | 221 | 5.2 | 81.8 | 16.3 | 54.5 | 4.8 | 58.8 |
 | The same, 150 s | 173,000 | 71 | 4.2 | 22.6 | 10.0 | 14.9 | 4.5 | 15.3 |
-| Two cells at d28a9371, 180 s: the first | 139,000 for both, and 157,000 once compiled | 24 | 3.5 | 2.7 | 6.9 | 3.5 | 1.4 | 6.2 |
+| Two cells shortly before 9b7a3f07, 180 s: the first | 139,000 for both, and 157,000 once compiled | 24 | 3.5 | 2.7 | 6.9 | 3.5 | 1.4 | 6.2 |
 | The second | | 34 | 7.1 | 3.3 | 3.1 | 12.4 | 1.5 | 6.6 |
 
 | Phase of the two cells | Machines | Computing | Kernel | Disk | Stolen | Idle: mean; the busiest tenth |
@@ -150,9 +150,9 @@ The question: do 400 workers on 20 one-core machines hold 50,000 a second agains
 
 | Run, once each | Rate | Latency: median; 99th percentile |
 |---|---|---|
-| d28a9371, five minutes with the default shapes and a fault every 30 s | 29,700 | 9.2; 39 ms |
+| The build of the two cells, five minutes with the default shapes and a fault every 30 s | 29,700 | 9.2; 39 ms |
 | The same build, 90 s of `standard` without faults | 39,000 | |
-| ed217ad5, with [shorter queues in the leader](transaction-cost.md), five minutes as in the first row | 29,900 | 8.8; 38 ms |
+| 9b7a3f07, with [shorter queues in the leader](transaction-cost.md), five minutes as in the first row | 29,900 | 8.8; 38 ms |
 
 In the last run a worker's cycle took 13.4 ms on average, outages included. The logs give the means of the requests that need replication:
 
@@ -204,6 +204,46 @@ One run each of a1447458, for 150 s with 25,500 workers, the default faults, and
 - The independent count passed in both cells: none of 30 million witnessed calls was lost or altered.
 
 The same question is then asked of 16995813, which has fewer packets and a shorter start in the store, and `all-models: false`. If the two cells hold, the last question follows: do 500 machines run a million a second through the loss of 5% of them, and how long does the root wait for the verdict?
+
+On 124 machines, a limit of 275,000 a second made three cells. They averaged 249,000 over 180 s, and 275,000 once warm, with the `witness` plugin and all six shapes. Their verdicts took 16.5 to 17.5 s. The VMs were others than before, and the [store's](packed-machines.md) and the [checker's](cell-verdict.md) changes were measured only together.
+
+## A million a second on 500 machines
+
+One run of `examples/cells.yaml` with seed 2 at 16995813, wrapped in the `witness` plugin. 498 agents and the root had one core each. The root's standby had eight, because it also held the nine collectors. After 191 s, 24 agents' machines, chosen by a shuffle of their names, and the root were destroyed. They had 81 nodes, 12 worker processes and a recorder.
+
+| Figure | Measured | Target |
+|---|---|---|
+| Nodes; workers | 1,539; 102,600 | 1,500; 100,000 |
+| From the command to the workload | 41 to 46 s, by cell | 60 s |
+| Mean rate over 360 s | 1,090,578 a second, of which 80% committed. It passed a million after 22 s | 1,000,000 |
+| Faults | 7,527, of which 11 are stuck on lost machines. 2,661 more were skipped during a recovery | |
+| Clusters | 170 valid, and the one with the bug invalid, with 26 cycles | |
+| Independent count | 392.6 million witnessed calls; none lost or altered, and nothing unexplained, in all nine cells | |
+| From the last transaction to the standby's `results.json` | **23.5 s**, and 26 s to its exit | 20 s |
+
+| Phase of a cell | Took, s: fastest; median; slowest cell | Limit, s | Waiting for |
+|---|---|---|---|
+| Heal | 2.1; 3.2; 5.5 | 0.5 | Probably the last `long` transactions and restarted nodes. Not profiled |
+| Settle | 2.3; 2.3; 3.6 | 2.3 | The timer |
+| Sweep | 5.9; 8.8; 11.6 | 2: the 660 CPU s that nodes and workers used in its first 8 s, on 376 cores | The busiest machines of each cluster |
+| Rereads | 0.1; 0.7; 4.1 | 0.1 | The checker's core |
+| Stop and seal | 0.7; 0.9; 1.5 | 0.5 | The nodes' exits |
+| Final check | 1.3; 2.1; 4.2 | 0.1 | The checker's core |
+| **Total** | **16.6; 18.1; 21.4** | **5.5** | |
+| The root's collection, with the logs | 3 to 4 more | 0.1 | The cell's coordinator, which first collects its agents' logs |
+
+| Machines | Phase | Computing | Kernel | Disk | Stolen | Idle: mean; the busiest tenth |
+|---|---|---|---|---|---|---|
+| 377 with nodes and workers | Workload | 41% | 21% | 1% | 5% | 32%; 20% |
+| 41 recorders | Workload | 28% | 21% | 2% | 5% | 43%; 35% |
+| 16 checkers | Workload | 26% | 8% | 0% | 2% | 64%; 60% |
+| Nodes and workers | Sweep | 22% | 12% | 0% | 4% | 62%; 28% |
+| Recorders | Sweep | 37% | 24% | 1% | 5% | 32%; 11% |
+| Checkers | Sweep | 72% | 13% | 0% | 4% | 11%; 0% |
+
+The rate was the test's limit, not the machines'. A transaction took 120 µs in the nodes, 28 in the workers, 13 in the agents, 11 in the recorders and 4 in the checker.
+
+**What stands in the way of 20 s:** the root learns a cell's result only after the cell has collected its logs. Announcing the result first would have given about 19 s, and was not tried. The sweep is next: one worker process on a shared core hashes for all nine nodes of its cluster, since readers start only for larger sweeps.
 
 ## The last night on a fleet
 
