@@ -5,12 +5,19 @@ The README's [known issues](../README.md#known-issues) are the open bugs.
 ## Without a wrong outcome or a test
 
 - By reading, the sweep's own result can miss a loss if an unanswered confirming append to the same key never commits. The checker's proof is unaffected.
-- The exit of a refused run takes 180 s longer if its coordinator is killed meanwhile. `pid-command` with a foreground start command ends as `unknown`, without naming the fix. A hanging `pid-command` takes 30 s, not 10 s.
+- The exit of a refused run takes 180 s longer if its coordinator is killed meanwhile. `pid-command` with a foreground start command ends as `unknown`, without naming the fix.
 - A killed or hung reader leaves up to 1,024 invocations without operations in the count of indeterminate transactions.
 - The reference store does not refuse a data directory in its former format.
 - A volume's file that another program first opens between the final stop and the run's end is printed as stuck, but is not in the outcome.
 - A live count of cycles can fall for a moment [during the final check](live-throughput.md). The result has the exact count.
 - `saturated: database` only means that a node's machine is 95% busy, also if other programs load it.
+- An `upgrade` step has no effect if its machine is lost or reboots before the stop.
+- If `--set` declared `database.command-faults`, `heal` advises options that it then rejects.
+- Three reference nodes with `skipped-fsync` once elected no leader within 3 minutes of a power loss of all.
+- One of 15 runs of `benchmarks/many-clusters` was `unhealthy` after a complete sweep. Its reason was not kept, and the benchmark's delaying relay may be the cause.
+- With real-time order, an overloaded run's final check [grows with its history](cell-verdict.md).
+- [The hunt](hunt.md) lists what `explain` left out. On sharded MongoDB, `read-from: replicas` reports that no replica was tested.
+- Maven caches the API's version 0.1.0, so a plugin's build keeps using it after a newer archive with the same version is unpacked.
 - With `faults.concurrency`, a short run can be `unknown` because of skipped faults.
 - MongoDB once failed the conformance check `blocking` at a load average of about 120: 1 of 193 transactions was still blocked 4 s after its timeout and an interrupt. The cause is unknown.
 - Above the checker's rate, 114 s of one run's verdict are unexplained. Replays did not reproduce them.
@@ -86,10 +93,10 @@ Each diagnosed violation led to a fix of the product, the oracle or a document, 
 
 ## Weak checks
 
-An independent reviewer read each changed test and oracle. These remain weaker than they should be:
+An independent review covered each changed test and oracle. These remain weaker than they should be:
 
 - `RunSimulationTest` draws its failures from the random stream of its message delays, so protocol changes alter its regression seeds. Of 84, these inject other failures than at 0c36e30, and need directed scenarios: 567901, 1060419, 2006966, 2020287, 2078368, 3301939, 3318428, 3417668, 3576182, 3612680, 3663933, 4517298, 4614831 and 4625339.
-- The simulator has no volumes, index queries or `long` workers, and the audits' plugins declare no queries or pauses.
+- The simulator has no volumes, index queries or `long` workers.
 - `FleetRunTest` gives a reader 30 s to start, so no system test uses one at the default settle time.
 - The planner's estimate of a history's size counts a bucket's reads as one. That matches the measured rotation, but was not measured for larger buckets.
 - `FaultObserver`, `ProcessFaultTest` and `FaultWatchTest` can skip a case even if `CI` is set.

@@ -243,7 +243,7 @@ One run of `examples/cells.yaml` with seed 2 at 16995813, wrapped in the `witnes
 
 The rate was the test's limit, not the machines'. A transaction took 120 µs in the nodes, 28 in the workers, 13 in the agents, 11 in the recorders and 4 in the checker.
 
-**What stands in the way of 20 s:** the root learns a cell's result only after the cell has collected its logs. Announcing the result first would have given about 19 s, and was not tried. The sweep is next: one worker process on a shared core hashes for all nine nodes of its cluster, since readers start only for larger sweeps.
+**What stands in the way of 20 s:** the root collected each cell 3 to 4 s after its verdict, probably because the cell first collects its logs. The last cell had its verdict 19 s after the last transaction. The sweep is next: one worker process on a shared core hashes for all nine nodes of its cluster, since readers start only for larger sweeps.
 
 ## The last night on a fleet
 
