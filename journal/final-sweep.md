@@ -25,6 +25,7 @@ The exact option had been rejected on paper, because it depends on a checker tha
 - **Pages are hash partitions.** Pages in key order would need one scan of all keys for each page.
 - **The timeout measures progress.** It restarts when the list changes, and only reads that began after it can end the passes. Neither a slow checker nor a slow catch-up gives a lost write.
 - **No state.** A successor coordinator or a restarted checker derives the list from the history again. Only the end is logged, and without that record a `lost-write` alone is `unknown`.
+- **An idle status can predate a request.** A probe that was resent to a hung agent committed 6 s after the cluster's result, because the wait for a cancelled probe counted from its assignment and the stream stayed open. It now counts from the cancellation. Likewise, a status from before `Start` is not idle. That alone fixed 2 of 3 early probes in 400 simulated moves near the workload's end; the third needed the wait for the replaced incarnation.
 
 ## Measurements
 

@@ -15,8 +15,10 @@ import io.isoproof.workload.WorkerStatus;
 import io.isoproof.workload.generator.KeyLayout;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -56,6 +58,10 @@ public final class WorkerSlot {
   private final Set<String> formerHosts = new HashSet<>();
   private final List<Integer> formerStreamIds = new ArrayList<>();
   private final Set<Integer> orphanedStreamIds = new HashSet<>();
+
+  /** When each former incarnation last reported that it runs the workload, if it still did. */
+  private final Map<Integer, Long> runningMillisByFormerStream = new HashMap<>();
+
   private @Nullable String agentName;
   private @Nullable WorkerStatus status;
   private @Nullable WorkerRequest lastRequest;
@@ -65,6 +71,9 @@ public final class WorkerSlot {
 
   /** Whether this coordinator has started the incarnation, and has no status of it yet. */
   private boolean isStarting;
+
+  /** Whether this coordinator has sent {@link WorkerRequest.Start} to the incarnation. */
+  private boolean hasSentStart;
 
   /** When the process last printed a status, or had a known reason not to. */
   private long silenceStartMillis;
@@ -240,6 +249,7 @@ public final class WorkerSlot {
     streamId = assignment.streamId();
     status = null;
     lastRequest = null;
+    hasSentStart = false;
     moved = false;
     silenceStartMillis = context.getClockMillis();
   }
@@ -408,7 +418,21 @@ public final class WorkerSlot {
   /** Keeps the current incarnation running during a move, so that the load has no gap. */
   void retainIncarnation() {
     retainedStreamId = OptionalInt.of(streamId);
+    runningMillisByFormerStream.put(streamId, statusMillis);
     mayOrphanRun = true;
+  }
+
+  void updateFormerStatus(WorkerStatus formerStatus) {
+    if (formerStatus.phase() == WorkerStatus.Phase.RUNNING && !formerStatus.recordingStalled()) {
+      runningMillisByFormerStream.put(formerStatus.streamId(), context.getClockMillis());
+    } else {
+      runningMillisByFormerStream.remove(formerStatus.streamId());
+    }
+  }
+
+  /** Returns whether a former incarnation has recently reported that it runs the workload. */
+  public boolean hasRunningFormerIncarnation() {
+    return runningMillisByFormerStream.values().stream().anyMatch(this::isRecent);
   }
 
   boolean isStreamRetained(int formerStreamId) {
@@ -468,6 +492,7 @@ public final class WorkerSlot {
       return;
     }
     long nowMillis = context.getClockMillis();
+    hasSentStart = true;
     sendRequest(
         new WorkerRequest.Start(
             nowMillis - (long) scheduleMillis,
@@ -559,17 +584,26 @@ public final class WorkerSlot {
   }
 
   private boolean hasRecentStatus() {
-    return status != null
-        && context.getClockMillis() - statusMillis
-            < STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
+    return status != null && isRecent(statusMillis);
+  }
+
+  private boolean isRecent(long reportMillis) {
+    return context.getClockMillis() - reportMillis
+        < STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
   }
 
   boolean knowsWorkloadTime() {
     return status != null && status.workloadMillis() > 0 && isResponsive();
   }
 
+  /** Returns whether the process has reported that it is idle, and no start may follow that. */
   public boolean isIdle() {
-    return status != null && status.phase() == WorkerStatus.Phase.IDLE;
+    return status != null && status.phase() == WorkerStatus.Phase.IDLE && !isStartPending();
+  }
+
+  /** Returns whether the last status predates the arrival of a start that has been sent. */
+  boolean isStartPending() {
+    return hasSentStart && status != null && !status.hasReceivedRequest();
   }
 
   public Optional<TaskResult> findResult(long taskId) {

@@ -436,7 +436,10 @@ public final class WorkerSupervisor {
           recorders.closeWorkerStreams(process.listOrphanedStreamIds());
         }
         enforceMode(process, status.phase());
-      } else if (isAssignedAgent
+        continue;
+      }
+      process.updateFormerStatus(status);
+      if (isAssignedAgent
           ? context.getClockMillis() >= backlogEndMillis
               && !process.hasState(ProcessStatus.State.STOPPED)
           : mode != Mode.INVOKING || !process.isStreamRetained(status.streamId())) {
@@ -459,7 +462,8 @@ public final class WorkerSupervisor {
       process.stopProcess(STOP_TIMEOUT);
     } else if (mode == Mode.INVOKING && phase == WorkerStatus.Phase.IDLE) {
       sendStart(process);
-    } else if (mode == Mode.STOPPED && phase == WorkerStatus.Phase.RUNNING) {
+    } else if (mode == Mode.STOPPED
+        && (phase == WorkerStatus.Phase.RUNNING || process.isStartPending())) {
       process.sendRequest(new WorkerRequest.Stop());
     }
   }

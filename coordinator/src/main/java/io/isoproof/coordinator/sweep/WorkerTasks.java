@@ -84,11 +84,15 @@ final class WorkerTasks {
     return listAvailableProcesses().isEmpty() && processes.stream().noneMatch(WorkerSlot::isMoving);
   }
 
-  /** Returns whether every process that is available or silent has reported that it is idle. */
+  /**
+   * Returns whether every process that is available or silent has reported that it is idle, and no
+   * replaced one reports that it runs the workload.
+   */
   boolean haveProcessesStopped() {
     return processes.stream()
-        .filter(process -> process.isAvailable() || process.isSilent())
-        .allMatch(WorkerSlot::isIdle);
+            .filter(process -> process.isAvailable() || process.isSilent())
+            .allMatch(WorkerSlot::isIdle)
+        && processes.stream().noneMatch(WorkerSlot::hasRunningFormerIncarnation);
   }
 
   Optional<WorkerSlot> findAvailableReader(SweptNode node) {
@@ -168,7 +172,7 @@ final class WorkerTasks {
    */
   boolean mayRunCancelledTask(long timeoutMillis) {
     long nowMillis = context.getClockMillis();
-    // The status of an available process is at most this old, so it may predate a later assignment.
+    // The status of an available process is at most this old, so it may predate the last resend.
     long statusAgeMillis = WorkerSlot.STALL_TIMEOUT_MILLIS + context.fleet().getReportDelayMillis();
     return nowMillis - cancellationMillis < timeoutMillis
         && cancelledAssignments.stream()
@@ -176,7 +180,7 @@ final class WorkerTasks {
                 assignment ->
                     assignment.process().isAvailable()
                         ? !assignment.process().isIdle()
-                            || nowMillis - assignment.startMillis() < statusAgeMillis
+                            || nowMillis - cancellationMillis < statusAgeMillis
                         : assignment.process().isSilent());
   }
 

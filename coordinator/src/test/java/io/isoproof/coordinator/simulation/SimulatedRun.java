@@ -18,6 +18,7 @@ import io.isoproof.run.outcome.CheckOutcome;
 import io.isoproof.run.outcome.RunOutcome;
 import io.isoproof.run.schedule.ScheduleOptions;
 import io.isoproof.run.state.RunManifest;
+import io.isoproof.workload.WorkerRequest;
 import io.isoproof.workload.WorkloadOptions;
 import io.isoproof.workload.shape.FixedShape;
 import io.isoproof.workload.shape.KeyDistribution;
@@ -35,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -147,6 +149,9 @@ final class SimulatedRun {
 
   /** How long the next probe's transaction takes. Neither a stop nor another task ends it. */
   int nextProbeMillis;
+
+  /** Runs before a worker process handles a request. */
+  BiConsumer<SimulatedWorker, WorkerRequest> beforeWorkerRequest = (_, _) -> {};
 
   /** How long a checker takes to answer a query. */
   int queryMillis;

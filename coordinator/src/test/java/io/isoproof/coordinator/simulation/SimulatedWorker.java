@@ -135,6 +135,7 @@ final class SimulatedWorker extends SimulatedProcess {
   @Override
   void receiveMessage(Object message) {
     WorkerRequest request = (WorkerRequest) message;
+    run.beforeWorkerRequest.accept(this, request);
     if (request instanceof WorkerRequest.Stop) {
       stopping = task != null;
       run.observer.lateStopCount += completedTask == null ? 0 : 1;
