@@ -33,6 +33,9 @@ These seeds have a `ScheduleVariation`, and the oracle was wrong in each.
 | 4872005, 4880471 | A window with 3 to 5 counted commits does not count | It needs one for each second | A window must count only if it has that many, 1.2 s inside its ends |
 | 4875334 | A worker's agent is cut off during the start, and a cluster's first fault is skipped | That cluster was still starting | An absent worker agent delays a start like a node's agent, until the cluster's first transaction |
 | 4883560 | A successor inherits an applied fault whose agent it cannot reach, and skips later ones | That fault is in step 5 again | The exemption for a repeated heal, for any inherited fault that is not healed |
+| 42001907, 42015837, 42016432, 42017627, 42022907, 42025441, 42025812 | A fault waits for its target's absent agent. More than 1 s after its due time, an overlapping fault ends or a node is interrupted, and it is skipped | The cluster was recovering at that decision | That skip, if the agent was away in the second before the due time and until 2 s before the skip, and a node was unready or a fault ended in its last second |
+| 42022817 | The coordinator's machine reboots with one recorder while a fault pauses another, and a later fault is neither applied nor skipped | `heal` has no majority until the pause's lease expires | A fault without an effect that is due within that lease and before the takeover |
+| 42010077 | A machine is lost before its node's first readiness, and returns in the final stop, which `heal` completes: exit 2 | The node is no longer lost, and its main process was never confirmed. The same run without `heal` was already permitted | `unknown`, if a successor inherits the final stop, the node was never ready, and its agent was away at the workload's end |
 
 Wrong guess: the partition of the coordinator seemed to cause the `unknown` of seed 216891. The outcome was decided before it.
 

@@ -267,6 +267,7 @@ record EvidenceOracle(SimulatedRun run, ReferenceModel truth) {
     require(
         database.hungChecks.containsAny(dueMillis - ReferenceModel.DETECTION_MILLIS, decisionMillis)
             || awaitsAgentToStart(database, dueMillis)
+            || meetsRecoveryWhileAwaitingTarget(skip, database, remainingNodes)
             || remainingNodes.stream()
                 .anyMatch(
                     node ->
@@ -287,6 +288,49 @@ record EvidenceOracle(SimulatedRun run, ReferenceModel truth) {
                             || mayAwaitAgentCheck(earlier, dueMillis)),
         "the cluster had recovered before %s",
         skip);
+  }
+
+  /**
+   * A fault waits for its target's agent for at most its duration and {@code timeouts.agent}.
+   * Returns whether {@code skip} ended such a wait, while a node was not ready or another fault of
+   * {@code database} had just ended.
+   */
+  private boolean meetsRecoveryWhileAwaitingTarget(
+      FaultSkipped skip, SimulatedDatabase database, List<Node> remainingNodes) {
+    ScheduledFault fault = truth.schedule.get(skip.faultId() - 1);
+    long dueMillis = toVirtualMillis(fault.startMillis());
+    long skipMillis = truth.observer.skipMillisByFaultId.getOrDefault(skip.faultId(), dueMillis);
+    long sinceMillis = Math.max(dueMillis, skipMillis - FaultLog.MAX_TOLERATED_LATENESS_MILLIS);
+    boolean awaitsTarget =
+        skipMillis - computeLatestStartMillis(fault)
+                <= Math.min(fault.durationMillis(), truth.agentTimeoutMillis)
+            && truth
+                .streamNodes(database)
+                .filter(node -> skip.specification().targets().contains(node.name()))
+                .map(node -> truth.observer.getSamples(node.machine()).agentAway())
+                .anyMatch(
+                    away ->
+                        // A restarted agent needs about a second to connect.
+                        away.containsAny(dueMillis - 1_000, dueMillis)
+                            && away.containsAll(dueMillis, skipMillis - MAX_EFFECT_DELAY_MILLIS));
+    return awaitsTarget
+        && (remainingNodes.stream()
+                .anyMatch(
+                    node -> !truth.getSamples(node).ready().containsAll(sinceMillis, skipMillis))
+            || hasFaultEnded(database, sinceMillis, skipMillis));
+  }
+
+  /** Returns whether the duration of an effective fault of {@code database} ends in the range. */
+  private boolean hasFaultEnded(SimulatedDatabase database, long fromMillis, long toMillis) {
+    return run.effectMillisByFaultId.entrySet().stream()
+        .anyMatch(
+            effect -> {
+              ScheduledFault fault = truth.schedule.get(effect.getKey().intValue() - 1);
+              return fault.specification().role() == TargetRole.DATABASE
+                  && fault.specification().computeClusterIndex() == database.clusterIndex
+                  && toVirtualMillis(fault.startMillis()) + fault.durationMillis() <= toMillis
+                  && effect.getValue() + fault.durationMillis() >= fromMillis;
+            });
   }
 
   /**
@@ -485,6 +529,39 @@ record EvidenceOracle(SimulatedRun run, ReferenceModel truth) {
             .anyMatch(samples -> samples.containsAny(fromMillis, toMillis));
   }
 
+  /**
+   * If the coordinator loses power together with one recorder while a fault holds another, no
+   * successor has a majority until that fault's lease expires.
+   */
+  private boolean awaitsRecorderLease(long dueMillis) {
+    return truth.hasFailure(
+        0,
+        dueMillis,
+        failure ->
+            failure.cutsPower()
+                && truth.disturbsCoordinator(failure)
+                && truth.hitsRecorder(failure)
+                && !run.recorders.hasEpochStarted(failure.startMillis(), dueMillis)
+                && holdsRecorder(failure.startMillis(), dueMillis));
+  }
+
+  /**
+   * Returns whether a fault of a recorder is in effect at {@code fromMillis}, and has a lease until
+   * {@code toMillis}.
+   */
+  private boolean holdsRecorder(long fromMillis, long toMillis) {
+    return run.effectMillisByFaultId.entrySet().stream()
+        .anyMatch(
+            effect -> {
+              ScheduledFault fault = truth.schedule.get(effect.getKey().intValue() - 1);
+              long endMillis = effect.getValue() + fault.durationMillis();
+              return fault.specification().role() == TargetRole.RECORDER
+                  && effect.getValue() <= fromMillis
+                  && fromMillis <= endMillis
+                  && toMillis <= endMillis + ScheduledFault.LEASE_MARGIN_MILLIS;
+            });
+  }
+
   private void checkFault(int id, ScheduledFault fault) {
     if (fault.specification().role() != TargetRole.DATABASE) {
       return;
@@ -505,6 +582,7 @@ record EvidenceOracle(SimulatedRun run, ReferenceModel truth) {
             EnumSet.complementOf(EnumSet.of(TargetRole.CHECKER, TargetRole.WORKER)))
         || truth.streamNodes(database).anyMatch(node -> truth.hasLostDisk(node.machine()))
         || lacksCoordinator(database, dueMillis - ReferenceModel.DETECTION_MILLIS, dueMillis)
+        || (effectMillis == null && awaitsRecorderLease(dueMillis))
         || run.isStoppedByUser()) {
       return;
     }

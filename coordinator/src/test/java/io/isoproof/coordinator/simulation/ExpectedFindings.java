@@ -331,7 +331,19 @@ record ExpectedFindings(ReferenceModel truth) {
             || losesMonitor != NO
             || isUnobserved
             || (needsAgent && mayBeUnobserved(node))
+            || (health.nodeExits() && missesFirstReadiness(node))
             || (sweeps() && health.convergence() && mayLeaveUnchecked(node)));
+  }
+
+  /**
+   * Returns whether a successor inherited the final stop with a node that was never ready, and
+   * whose agent was away at the workload's end. Only a readiness check confirms that an agent
+   * supervises the server's main process.
+   */
+  private boolean missesFirstReadiness(Node node) {
+    return truth.observer.isFinalStopInherited
+        && !truth.getSamples(node).ready().containsAny(0, truth.endMillis)
+        && truth.mayHideAgent(node.machine(), truth.observer.workloadEndMillis);
   }
 
   /** Returns whether a finished sweep may be unable to tell whether the node converges. */

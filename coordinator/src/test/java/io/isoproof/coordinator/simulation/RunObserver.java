@@ -3,6 +3,7 @@ package io.isoproof.coordinator.simulation;
 import io.isoproof.run.log.ClusterSwept;
 import io.isoproof.run.log.ControlRecord;
 import io.isoproof.run.log.FaultRecord;
+import io.isoproof.run.log.FaultSkipped;
 import io.isoproof.run.log.FaultState;
 import io.isoproof.run.log.RunPhase;
 import java.util.Collection;
@@ -102,6 +103,9 @@ final class RunObserver {
    * suspends processes is complete once it is logged as effective.
    */
   final Map<Long, Long> lastEffectMillisByFaultId = new HashMap<>();
+
+  /** When each skip of a fault was first logged. */
+  final Map<Integer, Long> skipMillisByFaultId = new HashMap<>();
 
   private final Map<SimulatedDatabase, Long> commitCountsByCluster = new HashMap<>();
 
@@ -217,6 +221,9 @@ final class RunObserver {
         && (fault.specification().effect().haltsTargets()
             || fault.stuckParts().stream().anyMatch(FaultRecord.StuckPart::lost))) {
       confirmedFaultIds.add((long) fault.id());
+    }
+    if (record instanceof FaultSkipped skip) {
+      skipMillisByFaultId.putIfAbsent(skip.faultId(), logEndMillis);
     }
     if (record instanceof ClusterSwept sweep) {
       if (loggedSweeps.add(sweep)) {

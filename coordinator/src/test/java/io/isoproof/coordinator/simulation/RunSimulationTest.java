@@ -491,6 +491,23 @@ class RunSimulationTest {
     assertNoViolationWithAllDimensions(13_005_943);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      longs = {42_001_907, 42_015_837, 42_016_432, 42_017_627, 42_022_907, 42_025_441, 42_025_812})
+  void faultThatAwaitsItsTargetsAgentIsSkippedIfARecoveryBegins(long seed) {
+    assertThat(runSchedule(seed, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @Test
+  void faultIsMissedWhileASuccessorAwaitsTheLeaseOfARecorderFault() {
+    assertThat(runSchedule(42_022_817, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
+  @Test
+  void nodeThatWasNeverReadyBeforeAnInheritedFinalStopIsNotChecked() {
+    assertThat(runSchedule(42_010_077, RandomSchedule::runSchedule).violation()).isNull();
+  }
+
   @Test
   void seedDeterminesEveryEvent() {
     for (long seed = 0; seed < 100; seed++) {
