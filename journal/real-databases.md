@@ -62,7 +62,7 @@ With the rotation, one run of `examples/postgresql.yaml` (seed 830875001, on an 
 
 By reading an older `predicate.c`, T2 gets `SXACT_FLAG_CONFLICT_OUT` only if T3 is already flagged as committed, and T3 then deletes the conflict because T2 has committed. The run's directory is gone, so that it had this cause is an inference. Other versions are untested, and it is not reported upstream.
 
-So the example's verdict is not certain under the rotation. Its long test runs `standard` alone, as it did before the rotation.
+So the example's verdict is not certain under the rotation. Its long test runs `standard` alone, as it did before the rotation. The shape `index` showed the same long fork once in CI, in the control run of `mariadb-read-locks`. Both tests therefore declare it as known, for at most one commit in 1,000.
 
 ## Five Galera nodes
 

@@ -15,6 +15,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the examples against the real databases: shortened, and in full as extended tests. */
 class DatabaseExampleTest {
+  /**
+   * One MariaDB server really has long forks, so a run with many snapshots can prove one (see
+   * journal/real-databases.md). Every other anomaly still fails such a run.
+   */
+  private static final String KNOWN_LONG_FORK_OPTION =
+      """
+      --set=known-anomalies=[\
+      {type: G-nonadjacent-item, edge-kinds: [rw, wr], max-rate: 0.1%, issue: long fork}, \
+      {type: G-nonadjacent, edge-kinds: [rw, wr], max-rate: 0.1%, issue: long fork}]""";
+
   @TempDir private Path directory;
 
   @Test
@@ -51,7 +61,10 @@ class DatabaseExampleTest {
       throws Exception {
     InstalledDatabases.assumeInstalled("mariadb-10.11");
     verifyIndexShape(
-        "mariadb-read-locks", anomaly, "--set=database.options.read-locks=" + readLocks);
+        "mariadb-read-locks",
+        anomaly,
+        "--set=database.options.read-locks=" + readLocks,
+        KNOWN_LONG_FORK_OPTION);
   }
 
   @Test
@@ -94,7 +107,9 @@ class DatabaseExampleTest {
         switch (example) {
           case "postgresql" -> new String[] {"--set=workload.shapes=standard"};
           case "mariadb-snapshot-isolation" ->
-              new String[] {"--set=workload.workers=16", "--set=workload.live-keys=32"};
+              new String[] {
+                "--set=workload.workers=16", "--set=workload.live-keys=32", KNOWN_LONG_FORK_OPTION
+              };
           default -> new String[0];
         };
     verifyExample(example, Stream.ofNullable(anomaly).toList(), options);
