@@ -62,7 +62,9 @@ With the rotation, one run of `examples/postgresql.yaml` (seed 830875001, on an 
 
 By reading an older `predicate.c`, T2 gets `SXACT_FLAG_CONFLICT_OUT` only if T3 is already flagged as committed, and T3 then deletes the conflict because T2 has committed. The run's directory is gone, so that it had this cause is an inference. Other versions are untested, and it is not reported upstream.
 
-So the example's verdict is not certain under the rotation. Its long test runs `standard` alone, as it did before the rotation. The shape `index` showed the same long fork once in CI, in the control run of `mariadb-read-locks`. Both tests therefore declare it as known, for at most one commit in 1,000.
+So the example's verdict is not certain under the rotation. Its long test runs `standard` alone, as it did before the rotation. The shape `index` showed the same long fork once in CI, in the control run of `mariadb-read-locks`. With 128 workers, `index` also proved one `G-single-item` in three runs of about 230,000 transactions in all: a snapshot had a transaction's append, but not an append that this transaction had read. A read view that is not atomic would explain that too, but no independent client has confirmed it.
+
+Both tests therefore declare these cycles as known: long forks for one commit in 1,000, and the others for one in 5,000. The test of `read-locks: share` declares nothing, and must also prove `internal`, which a fixed read view cannot cause.
 
 ## Five Galera nodes
 

@@ -16,14 +16,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Runs the examples against the real databases: shortened, and in full as extended tests. */
 class DatabaseExampleTest {
   /**
-   * One MariaDB server really has long forks, so a run with many snapshots can prove one (see
-   * journal/real-databases.md). Every other anomaly still fails such a run.
+   * The snapshots of one busy MariaDB server rarely contradict the order of commits (see
+   * journal/real-databases.md). Other anomalies, and higher rates, still fail a run.
    */
-  private static final String KNOWN_LONG_FORK_OPTION =
+  private static final String KNOWN_SNAPSHOT_CYCLES_OPTION =
       """
       --set=known-anomalies=[\
-      {type: G-nonadjacent-item, edge-kinds: [rw, wr], max-rate: 0.1%, issue: long fork}, \
-      {type: G-nonadjacent, edge-kinds: [rw, wr], max-rate: 0.1%, issue: long fork}]""";
+      {type: G-nonadjacent-item, edge-kinds: [rw, wr], max-rate: 0.1%, issue: snapshot order}, \
+      {type: G-nonadjacent, edge-kinds: [rw, wr], max-rate: 0.1%, issue: snapshot order}, \
+      {type: G-single-item, edge-kinds: [rw, wr], max-rate: 0.02%, issue: snapshot order}, \
+      {type: G-single, edge-kinds: [rw, wr], max-rate: 0.02%, issue: snapshot order}]""";
 
   @TempDir private Path directory;
 
@@ -55,16 +57,20 @@ class DatabaseExampleTest {
     verifyRace("mariadb", 15, 5_000, "lost-update", "G-single-item");
   }
 
-  @ParameterizedTest
-  @CsvSource({"share, G-single-item", "none,"})
-  void mariaDbLeavesItsSnapshotOnlyWithSharedLocks(String readLocks, String anomaly)
-      throws Exception {
+  @Test
+  void mariaDbLeavesItsSnapshotWithSharedLocks() throws Exception {
+    InstalledDatabases.assumeInstalled("mariadb-10.11");
+    verifyIndexShape("mariadb-read-locks", List.of("G-single-item", "internal"));
+  }
+
+  @Test
+  void mariaDbKeepsItsSnapshotWithoutSharedLocks() throws Exception {
     InstalledDatabases.assumeInstalled("mariadb-10.11");
     verifyIndexShape(
         "mariadb-read-locks",
-        anomaly,
-        "--set=database.options.read-locks=" + readLocks,
-        KNOWN_LONG_FORK_OPTION);
+        List.of(),
+        "--set=database.options.read-locks=none",
+        KNOWN_SNAPSHOT_CYCLES_OPTION);
   }
 
   @Test
@@ -72,13 +78,13 @@ class DatabaseExampleTest {
     InstalledDatabases.assumeInstalled("postgresql-18");
     verifyIndexShape(
         "postgresql",
-        "G2",
+        List.of("G2"),
         "--set=database.nodes=1",
         "--set=database.options.isolation=repeatable-read",
         "--set=faults=none");
   }
 
-  private void verifyIndexShape(String example, String anomaly, String... options)
+  private void verifyIndexShape(String example, List<String> expectedAnomalies, String... options)
       throws Exception {
     String[] arguments =
         Stream.concat(Stream.of("--duration=5m", "--set=workload.shapes=index"), Stream.of(options))
@@ -86,7 +92,7 @@ class DatabaseExampleTest {
     try (TestRun run = startExample(example, arguments)) {
       run.awaitTransactions(5_000);
       run.stopAfterCoverage();
-      verifyResults(run, Stream.ofNullable(anomaly).toList());
+      verifyResults(run, expectedAnomalies);
     }
   }
 
@@ -108,7 +114,9 @@ class DatabaseExampleTest {
           case "postgresql" -> new String[] {"--set=workload.shapes=standard"};
           case "mariadb-snapshot-isolation" ->
               new String[] {
-                "--set=workload.workers=16", "--set=workload.live-keys=32", KNOWN_LONG_FORK_OPTION
+                "--set=workload.workers=16",
+                "--set=workload.live-keys=32",
+                KNOWN_SNAPSHOT_CYCLES_OPTION
               };
           default -> new String[0];
         };
