@@ -72,3 +72,16 @@ An independent review found the last seven rows.
 A second review narrowed two rules. A repeated recovery permits a stuck fault only if the interval without readiness surrounds the exit, and a takeover
 permits a late fault only if no coordinator ran at the previous fault's planned end. A third rule was removed, because it
 [permitted the blame of a correct node](bugs/repeated-recovery-fails-convergence.md).
+
+## Not corrected
+
+These seeds of `RunSimulationTest` still violate an invariant. None gives a wrong outcome, and CI does not run them.
+
+| Seed | What happens | What the oracle lacks |
+|---|---|---|
+| 42038892 | A successor repeats the sweep, which ends at a confirmed loss. It reads the key of its predecessor's probe on only one node, because that key is no longer among the 2 recent ones | `SweepReads.isRepeated` is set by the final probe, which such a sweep never reaches |
+| 42043704 | In a run without a sweep, a stuck pause is healed only by the final stop: exit 2 | This [cost](bugs/heal-in-final-stop-passes.md) is intended, but `ExpectedFindings` does not permit it |
+| 42049202 | A standby takes over 15 s after its route to the coordinator broke, and 0.5 s after the workload's end. The sweep of a cluster with a lost write takes 14.2 s | `TimingOracle` expects the takeover within 12 s of the failure. Why the successor's reads take 5 s was not traced |
+| 42058859 | An agent crashes during a partition's request, so the heal begins before the scheduled end. The next fault is skipped while that heal awaits the agent | `mayAwaitHeal` counts only from the scheduled end |
+
+The 17 seeds from 42000000 to 42058859 whose skip the oracle rejected at 16995813 have that violation at a1447458 too, so no change between these commits caused them.
