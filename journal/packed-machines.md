@@ -87,6 +87,8 @@ A dedicated 32-core EPYC VM, alternately, before and after all the changes.
 
 The rates overlap. The warm median is 10% lower, and three runs cannot tell whether that is noise. A closed loop loses up to an eighth of its concurrency while requests wait for a quarter of the clients.
 
+Four more alternating pairs of 45 s, on a busy host, did not repeat that loss. The means of the last five progress lines were 184, 236, 213 and 234 thousand a second on `a1447458`, and 181, 250, 214 and 272 on `48249ddc`. The CPUs waited for the host for 101 to 296 s and 83 to 215 s in a run, which can hide a difference of 10%.
+
 ## 400 workers on a real network
 
 Not measured again, and probably unchanged. Its processes have 20 clients, so their requests wait for nothing, and the fewer background appends save about 250 of the leader's 20,000 or more packets a second. The [three untried options](transaction-cost.md#400-workers-on-a-real-network) stand. Their gain depends on the tunnel's cost for each packet, which one machine does not reproduce.

@@ -370,3 +370,31 @@ Shared machine.
 | The tutorial's Java plugin | 12,900 a second (7,800 to 13,600) | The same with `java/redis.yaml` | `052ded1` |
 | Failover of 5 reference nodes, leader killed or paused | Median 0.85 s and 0.98 s, at most 1.11 s | `bin/mvn -pl databases/reference -am test -Dtest='ReferenceStoreBenchmark#measureFailover' -Dnodes=5` | `052ded1` |
 | A reference node with 14 million keys (one run) | 588 MiB of memory, 1,364 MiB of disk | The same with `#measureLargeStore -Dnodes=3 -Dseconds=200` | `052ded1` |
+
+## `6afcedf6` against the release `0c36e30`
+
+Three alternating rounds on dedicated 32-core VMs, with the commands of the performance page. Each cell lists its runs in order. The files were in `/dev/shm`, and both commits checked the same EDN files.
+
+| Measurement | `0c36e30` | `6afcedf6` |
+|---|---|---|
+| Cold check of 360 million, s | 16.0; 14.9; 14.2 | 10.8; 10.7; 10.6 |
+| EDN, 20 million, s | 6.4; 7.4; 6.4 | 8.0; 7.7; 6.8 |
+| The same with gzip, s | 20.3; 23.7; 20.8 | 22.2; 23.2; 20.3 |
+| EDN, 240,000, the second of two checks, s | 0.87; 1.01; 0.85 | 1.08; 1.01; 0.87 |
+| Time for which the CPUs waited for the host in the rows above, s | 30; 11; 1 | 8; 3; 5 |
+| Recording, million a second | 1.32; 1.39; 2.20 | 1.96; 2.53; 2.25 |
+| Its p99 at 50,000 a second, ms | 9.9; 7.9; 4.4 | 12.0; 4.9; 4.8 |
+| `external`, eight workers for each program, thousand a second | 130; 247; 232 | 99; 236; 175 |
+| `examples/nightly.yaml --duration 120s`, thousand a second; of which commit | | 41.2; 51.0; 51.0, and 30.4; 40.0; 39.9 |
+| Time for which the CPUs waited for the host in those four rows, s | 206; 155; 22 | 633; 2; 31 |
+
+**Regression:** the EDN file of 20 million was slower in every round, by 4 to 24%. The ranges overlap, and the cause was not looked for. `external` was also slower in every round with eight workers for each program, but with four or one it was slower by over 2% only in the first. Recording's gain is not established: the only round with a quiet host on both sides shows none.
+
+`night` took 146 s on one core, but peaked at 6.8 GiB although the launcher had `-XX:MaxRAM=4g`, and the page cache was not limited. It therefore does not replace the 214 s of a 4 GiB machine. `many-keys` was not measured: generating it used up the benchmark's timeout.
+
+These figures left the performance page:
+
+| Figure | Measured | Commit |
+|---|---|---|
+| Cold check of 360 million with `--plant lost-update` | 10.6 s (9.8 to 10.6), 4.9 GiB | `d68d812c` |
+| `bin/isoproof run --duration 10s --set faults=none`: to the workload; from its end to the exit | 5.1 s (5.0 to 5.2); 4.4 s (4.4 to 4.7) | `808e47d6` |
