@@ -5,6 +5,7 @@
 #   on coordinator-2: isoproof run examples/fleet.yaml --standby 1
 duration: 2h
 consistency-models: [snapshot-isolation]
+all-models: false # The verdicts of other models can delay a one-core checker by tens of seconds.
 
 fleet:
   coordinators: [coordinator-1:7000, coordinator-2:7000]
