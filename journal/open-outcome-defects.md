@@ -12,10 +12,11 @@ The README's [known issues](../README.md#known-issues) are the open bugs.
 - A live count of cycles can fall for a moment [during the final check](live-throughput.md). The result has the exact count.
 - `saturated: database` only means that a node's machine is 95% busy, also if other programs load it.
 - An `upgrade` step has no effect if its machine is lost or reboots before the stop.
+- If a machine is lost before its node is first ready, and returns during the final stop, the run is `unknown`.
 - If `--set` declared `database.command-faults`, `heal` advises options that it then rejects.
 - Three reference nodes with `skipped-fsync` once elected no leader within 3 minutes of a power loss of all.
 - One of 15 runs of `benchmarks/many-clusters` was `unhealthy` after a complete sweep. Its reason was not kept, and the benchmark's delaying relay may be the cause.
-- With real-time order, an overloaded run's final check [grows with its history](cell-verdict.md).
+- With real-time order or the default `all-models: true`, an overloaded run's final check [grows with its history](cell-verdict.md).
 - [The hunt](hunt.md) lists what `explain` left out. On sharded MongoDB, `read-from: replicas` reports that no replica was tested.
 - Maven caches the API's version 0.1.0, so a plugin's build keeps using it after a newer archive with the same version is unpacked.
 - With `faults.concurrency`, a short run can be `unknown` because of skipped faults.
@@ -88,8 +89,10 @@ Every batch of fresh seeds under the stricter oracle:
 | Before b7feb5b3, from seed 13,000,000 | 19,000 | 5 |
 | Before 6bdbf29a, with readers and overlapping faults | 3,000 | 9 |
 | With the sweep's sealed steps and readers | 7,000 | 1 |
+| a1447458 | 14,000 | 1 |
+| 16995813 | 70,000 | 28 |
 
-Each diagnosed violation led to a fix of the product, the oracle or a document, or to a known issue.
+Each diagnosed violation led to a fix of the product, the oracle or a document, or to a known issue. Of the last two batches', two were [the product's](final-sweep.md), and neither changed its run's verdict. Most others are skips that the oracle did not expect, and not each of those was traced.
 
 ## Weak checks
 
@@ -97,6 +100,8 @@ An independent review covered each changed test and oracle. These remain weaker 
 
 - `RunSimulationTest` draws its failures from the random stream of its message delays, so protocol changes alter its regression seeds. Of 84, these inject other failures than at 0c36e30, and need directed scenarios: 567901, 1060419, 2006966, 2020287, 2078368, 3301939, 3318428, 3417668, 3576182, 3612680, 3663933, 4517298, 4614831 and 4625339.
 - The simulator has no volumes, index queries or `long` workers.
+- The MariaDB examples that should be valid may show that server's rare cycles of `rw` and `wr` edges, [at declared rates](real-databases.md#a-long-fork-on-one-mariadb-node). `DatabaseExampleTest` would miss a false alarm of that kind and rate.
+- The oracle is [still wrong on four seeds](oracle-errors.md), and its rules for skips beside an absent agent and for a recorder's lease are slightly wider than they need to be.
 - `FleetRunTest` gives a reader 30 s to start, so no system test uses one at the default settle time.
 - The planner's estimate of a history's size counts a bucket's reads as one. That matches the measured rotation, but was not measured for larger buckets.
 - `FaultObserver`, `ProcessFaultTest` and `FaultWatchTest` can skip a case even if `CI` is set.

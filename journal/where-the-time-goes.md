@@ -248,3 +248,17 @@ The rate was the test's limit, not the machines'. A transaction took 120 µs in 
 ## The last night on a fleet
 
 The question: no fleet night has run without a loss since the sweep was halved and stopped waiting for its readers. Does it now get its verdict in 15 s? And do the store's fewer packets raise the rate of 400 workers on a network?
+
+Both ran on 48249ddc. The night is that of [Method](#method): 360.6 million transactions at 161,000 a second, with 20.0 million keys and 75 faults.
+
+| Phase | Took, s | Limit, s | Computing | Kernel | Idle | Waiting for |
+|---|---|---|---|---|---|---|
+| Heal and settle | 3.0 | 2.4 | | | | The timer. The readers no longer delay it |
+| Sweep | 7.9 | 2.0 | Nodes and workers 39%, checkers 63% | 10%, 8% | 49%, 27% | The readers' start, then their cores |
+| Rereads, stop and seal | 1.5 | 0.5 | | | | The checker's core |
+| **Final check** | **31.3** | 0.1 | Checkers 91% | 6% | 0% | The checker's core |
+| **Total** | **43.7** | **5.0** | | | | |
+
+The sweep has halved again, but the final check, which took 1.5 and 4.1 s in earlier nights, took 31 s. It was not profiled. The suspect is the [supplementary timelines](cell-verdict.md#the-other-models), which only the verdicts of other models need. The same VMs then repeated the night with `all-models: false` to test that.
+
+The 400 workers reached 37,000 a second over five minutes with 8 faults, and their verdict took 7.0 s. The rate followed the leader's machine: 47,000 to 50,000 while replication took 4 to 5 ms, and 22,000 to 39,000 under the other leaders, with 8 ms. The VMs were others than in the run at 29,900, so the gain is not all the code's. In the fast period a request took 10.3 ms at a worker process and 6 to 7 ms in the leader, which leaves 3 to 4 ms for the network and the client.

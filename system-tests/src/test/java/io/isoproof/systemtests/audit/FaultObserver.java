@@ -80,7 +80,9 @@ final class FaultObserver {
 
   /** Ignores the states of the nodes {@code names} until they have new processes. Thread-safe. */
   void ignoreNodes(List<String> names) {
-    names.stream().filter(nodes::containsKey).forEach(name -> killedNodes.put(name, nodes.get(name)));
+    names.stream()
+        .filter(nodes::containsKey)
+        .forEach(name -> killedNodes.put(name, nodes.get(name)));
   }
 
   List<FaultObservation> stopObserving() throws InterruptedException, ExecutionException {
