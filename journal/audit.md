@@ -106,3 +106,15 @@ No run lost data or gave a wrong outcome, count or proof.
 - Agents that were started without `setsid` starved the root and the test, because they raise their priority within the session.
 - A cluster with a deleted segment was expected to be `undecided`. It is `unknown` if that segment had its faults.
 - Faults of 18 s were expected to outlast a cell's outage. On the loaded machine the recorders took over 20 s to return, and the coordinator rightly applied none of the three. They now last 32 s.
+
+### The repetition on the last code
+
+`bin/audit` ran again on 3cc62576, beside other tests, at a load average of up to 270. No check of a promise found a violation, but three of the eight scenarios failed in the audit itself:
+
+| Scenario | First run | The scenarios alone, at a load average of about 100 |
+|---|---|---|
+| Cells lose the root and their coordinators | The observer failed on a node that it had not yet seen. Fixed | The observer missed one power loss of 3.6 s |
+| Faults in a cell are logged first | The recorders' outage did not contain the faults' due time | Passed |
+| Concurrent faults of every kind | The observer missed a power loss and a `bandwidth` | It missed one power loss |
+
+For the last of these, the node's own log stops for 5 s and then shows a new process, so the fault was real. The others were not traced. The observer's one thread starts processes and reads the recorders' disks between its polls, which probably leaves gaps of seconds under load. **`bin/audit` has therefore never passed as a whole**, and a scenario that fails there skips its later checks.

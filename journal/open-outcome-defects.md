@@ -102,6 +102,7 @@ An independent review covered each changed test and oracle. These remain weaker 
 - The simulator has no volumes, index queries or `long` workers.
 - The MariaDB examples that should be valid may show that server's rare cycles of `rw` and `wr` edges, [at declared rates](real-databases.md#a-long-fork-on-one-mariadb-node). `DatabaseExampleTest` would miss a false alarm of that kind and rate.
 - The oracle is [still wrong on four seeds](oracle-errors.md), and its rules for skips beside an absent agent and for a recorder's lease are slightly wider than they need to be.
+- On a loaded machine, two scenarios of `bin/audit` fail because [their observer misses a short fault](audit.md#the-repetition-on-the-last-code). CI does not run them.
 - `FleetRunTest` gives a reader 30 s to start, so no system test uses one at the default settle time.
 - The planner's estimate of a history's size counts a bucket's reads as one. That matches the measured rotation, but was not measured for larger buckets.
 - `FaultObserver`, `ProcessFaultTest` and `FaultWatchTest` can skip a case even if `CI` is set.
