@@ -259,6 +259,13 @@ Both ran on 48249ddc. The night is that of [Method](#method): 360.6 million tran
 | **Final check** | **31.3** | 0.1 | Checkers 91% | 6% | 0% | The checker's core |
 | **Total** | **43.7** | **5.0** | | | | |
 
-The sweep has halved again, but the final check, which took 1.5 and 4.1 s in earlier nights, took 31 s. It was not profiled. The suspect is the [supplementary timelines](cell-verdict.md#the-other-models), which only the verdicts of other models need. The same VMs then repeated the night with `all-models: false` to test that.
+The sweep has halved again, but the final check, which took 1.5 and 4.1 s in earlier nights, took 31 s. It was not profiled. The suspect is the [supplementary timelines](cell-verdict.md#the-other-models), which only the verdicts of other models need. The same VMs then repeated the night with `all-models: false`: 360.2 million transactions at 194,000 a second, with 63 faults.
+
+| `all-models` | Verdict, s | Heal | Settle | Sweep | Rereads | Stop and seal | Final check | Widest clock-skew bound |
+|---|---|---|---|---|---|---|---|---|
+| `true` | 43.7 | 0.5 | 2.5 | 7.9 | 1.0 | 0.5 | 31.3 | 295 ms |
+| `false` | **16.5** | 2.9 | 2.5 | 8.8 | 0.7 | 0.3 | 1.4 | 44 ms |
+
+That supports the suspicion without proving it, because the second night also had no late clock samples. `examples/fleet.yaml` now sets the key. The default should keep the other verdicts off the critical path, by giving the outcome first, which was not built.
 
 The 400 workers reached 37,000 a second over five minutes with 8 faults, and their verdict took 7.0 s. The rate followed the leader's machine: 47,000 to 50,000 while replication took 4 to 5 ms, and 22,000 to 39,000 under the other leaders, with 8 ms. The VMs were others than in the run at 29,900, so the gain is not all the code's. In the fast period a request took 10.3 ms at a worker process and 6 to 7 ms in the leader, which leaves 3 to 4 ms for the network and the client.
